@@ -19,6 +19,13 @@ from coframe.node.recovery.mode import AwaitingWitnesses
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import MAX_SEGMENT_SIZE, LogHead, LogSegment, RecoveryNeeds, WitnessReport
+from coframe.protocol.round_copies import (
+    LENGTH_SIZE,
+    MAX_SEALED_ROUND_SIZE,
+    RECOVERY_ROUNDS_PATH,
+    SealedRound,
+    encode_copy,
+)
 from coframe.protocol.signatures import Signer, SigningKey, merge_signatures
 from coframe.protocol.trust import MAX_CHAIN_SIZE
 from tests.support.api_node import ApiNode, enter_state, start_api_node
@@ -28,9 +35,11 @@ TICK_S = 0.001
 Request = tuple[str, str, str, bytes]  # A description, the method, the target and the body.
 
 
-async def measure_stall(node: ApiNode, description: str, method: str, target: str, body: bytes) -> None:
+async def measure_stall(
+    node: ApiNode, description: str, method: str, target: str, body: bytes, key: SigningKey | None = None
+) -> None:
     """A stall is a tick's wall time, or the process's CPU time if that is less: other processes must not count."""
-    headers = {"Authorization": node.sign_request(node.administrator_key, method, target, body)}
+    headers = {"Authorization": node.sign_request(key or node.administrator_key, method, target, body)}
 
     def send_request() -> int:
         connection = http.client.HTTPConnection(node.client.host, node.client.port or 0)
@@ -84,6 +93,16 @@ async def build_recovery_requests(node: ApiNode) -> list[Request]:
     ]
 
 
+def list_copy_uploads() -> Iterator[Request]:
+    size, target = MAX_SEALED_ROUND_SIZE, f"{RECOVERY_ROUNDS_PATH}/1"
+    yield "48 MiB of ciphertext", "PUT", target, encode_copy(SealedRound(1, bytes(size * 3 // 4 - 100), None), b"")
+    for description, content in (
+        ("spaces", b'{"ciphertext":'.ljust(size)),
+        ("escapes", b'{"ciphertext":"' + b"\\n" * (size // 2)),
+    ):
+        yield f"64 MiB of {description}", "PUT", target, len(content).to_bytes(LENGTH_SIZE, "big") + content
+
+
 async def measure_requests(directory: Path) -> None:
     recovery_routes.FAILOVER_S = 0  # type: ignore[attr-defined]  # No core worker installs the uploaded log.
     async with start_api_node(directory) as node:
@@ -91,10 +110,15 @@ async def measure_requests(directory: Path) -> None:
         print("| Request | Body | Status | Longest stall, ms |\n|---|---|---|---|")
         for request in list(list_serving_requests(node)):
             await measure_stall(node, *request)
+        site_key = await node.enroll_member("uploader")
         await enter_state(node, "recovering")
         mode = node.context.ledger.log.state.mode
         assert isinstance(mode, AwaitingWitnesses)
-        await node.update_log_state(mode=replace(mode, plan=replace(mode.plan, needs=RecoveryNeeds(1, ()))))
+        await node.update_log_state(
+            mode=replace(mode, plan=replace(mode.plan, needs=RecoveryNeeds(1, ()), missing_round=1))
+        )
+        for request in list(list_copy_uploads()):
+            await measure_stall(node, *request, site_key)
         for request in await build_recovery_requests(node):
             await measure_stall(node, *request)
 

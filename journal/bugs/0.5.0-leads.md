@@ -42,12 +42,9 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Access and messages
 
-- A restore's new administrator causes no event and no change of readers. Any member's `PUT /v1/trust` becomes the actor of `keys_changed`.
-- A revoked node key, with a member's key, can restart an adoption with headers. A reinstated site reads rounds that had open deltas without an approval.
-- An auditor has no manifest, so without `site.toml` it bypasses its proxy. `site apply --json` accepts a reissued reader without listing it.
-- A core worker that restarts every few seconds resets the overdue time. A publication of over 25 s is a stall, even early in the interval.
-- With approvals on, `pool enroll --roster --csv` exits before it writes the CSV.
-- `check_pool_directory` ignores `--root-key`, yet its error asks for the root key.
+- While a recovery lacks headers or has no log, a revoked node key with a member's key can store any number of them, and each request restarts the adoption.
+- A core worker that restarts every few seconds resets its node's overdue time. If all do, no stall is reported.
+- A restore retires no certificate of the lost nodes' disks.
 
 ## Not tried
 

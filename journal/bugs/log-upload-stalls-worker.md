@@ -26,7 +26,14 @@ So `node/api/log_uploads.py` verifies the head first, and decodes each entry on 
 | Enrolling, revoking and reinstating all sites; 16 MiB of spaces as members | 18, 49 and 40; 69 |
 | The members, the backup state, the events, the status, the next round, and the whole log | 3 to 38 |
 
-It does not cover submissions, proofs, assets or the dashboard's pages.
+Two later routes had the same fault, in Base64 of their whole body. One run each, on busy cores:
+
+| Request | Before, ms | After, ms | Fix |
+|---|---|---|---|
+| A round's copy of 64 MiB: ciphertext; spaces; escapes | 156; 136; 226 | 61; 6; 4 | `decode_copy` decodes chunks in a thread, and needs the canonical encoding. |
+| A late transcript of 64 MiB, as the CPU time of the longest step in the API worker; in the core worker | 184; 136 | 56; no decoding | The control request carries the bytes after its JSON. |
+
+The benchmark does not cover submissions, proofs, assets or the dashboard's pages.
 
 **Test.** `tests/node/test_log_uploads.py`; `tests/node/test_tampered_messages.py::test_serving_pool_reads_no_uploaded_log`; `tests/protocol/test_messages.py::test_search_for_an_unknown_version_reads_only_the_ends_of_a_large_message`
 

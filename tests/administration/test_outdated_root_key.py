@@ -271,3 +271,15 @@ async def test_root_rotation_of_a_trial_restore_keeps_the_original_root_key(pool
     copy_path = shared_path.with_name("root-key.root-1.json")
     assert RootKeyFile(copy_path).find_keys(original_chain).public_keys in original_chain.root.keys
     assert copy_path.stat().st_mode == shared_path.stat().st_mode
+
+
+async def test_node_change_takes_a_rotated_api_authority_with_a_separate_root_key(pool, tmp_path):
+    await pool.run_command("rotate-api-authority", pool.directory)
+    expected = load_authorities(pool.directory).api.certificate
+    shutil.copy(tmp_path / "offline/authority/api.pem", pool.directory / "authority")
+    root_key_path = shutil.move(pool.root_key_path, tmp_path / "root-key.json")
+    with pytest.raises(CoframeError, match="or provide the root key"):
+        await pool.run_command("remove-node", pool.directory)
+    with pytest.raises(CoframeError, match="the pool has only one node"):
+        await pool.run_command("remove-node", pool.directory, "--root-key", root_key_path)
+    assert load_authorities(pool.directory).api.certificate == expected

@@ -7,6 +7,7 @@ from contextlib import suppress
 import aiohttp
 import psutil
 
+from coframe.cli.pool import members
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
@@ -63,3 +64,19 @@ async def test_revocation_is_reported_only_once_no_node_accepts_the_member(tmp_p
         finally:
             with suppress(psutil.NoSuchProcess):
                 etcd.resume()
+
+
+async def test_revocation_that_its_node_only_acknowledges_reaches_the_other_regions(tmp_path, monkeypatch):
+    change_members, request_count = members.change_members, 0
+
+    async def drop_first_request(*arguments: object) -> None:
+        nonlocal request_count
+        if (request_count := request_count + 1) > 1:
+            await change_members(*arguments)
+
+    async with start_api_pool(tmp_path, node_count=3) as pool:
+        (site,) = await pool.enroll_members("site")
+        monkeypatch.setattr(members, "change_members", drop_first_request)
+        await asyncio.to_thread(invoke_command, "pool", "revoke", "site", "-c", tmp_path / "pool/admin")
+        with expect_refusal(Reason.UNAUTHENTICATED):
+            await site.get_member()

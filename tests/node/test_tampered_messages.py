@@ -1,7 +1,10 @@
 """Each signed message that a caller can send, with each field and each signature changed in turn."""
 
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -9,16 +12,22 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
+from coframe.node.api import late_audit_routes, round_copy_routes
+from coframe.node.recovery.event_records import EVENT_PREFIX
 from coframe.node.recovery.log_state import REPLY_PREFIX
 from coframe.node.recovery.mode import AwaitingWitnesses
+from coframe.node.recovery.round_copies import ASSOCIATED_DATA, RoundCopy
 from coframe.node.state.ledger import ATTEMPT_PREFIX, STATE_KEY, RoundState
 from coframe.protocol.administration import ADOPTIONS_PATH, JOIN_PATH, MEMBER_KEY_PATH, REVOCATIONS_PATH, Adoption
 from coframe.protocol.api import JoinRequest, KeyRotation, hash_invitation_key
+from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.error_reports import ERROR_REPORT_PATH, ErrorReport, HeldOutScore
 from coframe.protocol.errors import Reason
+from coframe.protocol.events import Event, EventKind
 from coframe.protocol.key_changes import KeySetChange, build_next_chain
+from coframe.protocol.late_audits import LateAnswers
 from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.pool_log import (
     LOG_SYNC_PATH,
@@ -31,12 +40,13 @@ from coframe.protocol.pool_log import (
     RecoveryNeeds,
 )
 from coframe.protocol.recovery import DISCONTINUITY_PATH
+from coframe.protocol.round_copies import RECOVERY_ROUNDS_PATH, SealedRound, encode_copy
 from coframe.protocol.rounds import Commitment, Receipt
 from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signer, SigningKey, get_signatures, merge_signatures
 from coframe.protocol.trust import TRUST_PATH, TrustRoot
 from coframe.storage.clock import get_unix_time_ms
-from tests.release.vectors import RECORD_2
+from tests.release.vectors import RECORD_2, REPORT_2, RESULT_2, SUBMISSION
 from tests.support.api_node import enter_state
 
 OTHER_KEY = SigningKey(bytes([7]) * 32)
@@ -134,6 +144,30 @@ async def prepare_commitment(node):
     return Case(key, "POST", "/v1/rounds/1/commitment", key.sign_message(commitment))
 
 
+async def prepare_late_answers(node):
+    """The test's fixture provides the ended round in which the site's audit has timed out."""
+    key, answer = await node.enroll_member("north"), describe_blob(BlobKind.SUBMISSION, 1, b"answer")
+    answers = LateAnswers(hash_message(SUBMISSION.commitment.message), (answer,))
+    return Case(key, "POST", "/v1/rounds/1/late-answers", key.sign_message(answers))
+
+
+@pytest.fixture(autouse=True)
+def timed_out_audit(api_node, monkeypatch):
+    report = replace(REPORT_2, record=replace(RECORD_2, config=api_node.context.runtime.genesis.config))
+    ended = SimpleNamespace(report=report, submissions={"north": replace(SUBMISSION, answers=())})
+    read_progress = late_audit_routes._read_progress
+
+    async def read_timed_out_progress(call, name):
+        with monkeypatch.context() as patch:
+            standings = {"north": SimpleNamespace(timeout_round=1)}
+            patch.setattr(call.context.records, "get_standings", AsyncMock(return_value=standings))
+            patch.setattr(call.context.records, "get_ended_round", AsyncMock(return_value=ended))
+            return await read_progress(call, name)
+
+    monkeypatch.setattr(late_audit_routes, "_read_progress", read_timed_out_progress)
+    monkeypatch.setattr(late_audit_routes, "_build_status", AsyncMock(return_value=None))
+
+
 async def prepare_receipt(node):
     key, receipt = await node.enroll_member("site"), sign_as_node(node, Receipt(1, "site", "a" * 64))
     return Case(key, "POST", "/v1/rounds/1/proof", receipt, False, intact_refusal=Reason.WRONG_ROUND)
@@ -208,6 +242,7 @@ def embed_encoded(message):
         prepare_cosignature,
         prepare_error_report,
         prepare_commitment,
+        prepare_late_answers,
         prepare_receipt,
         prepare_later_head,
         prepare_later_promise,
@@ -243,6 +278,34 @@ async def test_changed_message_is_refused_and_changes_nothing(api_node, prepare_
         assert refusal.reason is case.intact_refusal
 
 
+async def test_changed_round_copy_is_refused_and_changes_nothing(api_node, monkeypatch):
+    """A site can change the sealed bytes. A stolen data key can also change the signed result inside them."""
+    key, runtime = await api_node.enroll_member("site"), api_node.context.runtime
+    await enter_state(api_node, "recovering")
+    mode, data_key = api_node.context.ledger.log.state.mode, runtime.keys.data_key
+    await api_node.update_log_state(mode=replace(mode, plan=replace(mode.plan, missing_round=1)))
+    monkeypatch.setattr(round_copy_routes, "store_copy", store_copy := AsyncMock(return_value={}))
+
+    def seal_result(signed) -> SealedRound:
+        copy = RoundCopy(signed, None, 0, runtime.genesis, runtime.genesis, (), zlib.compress(b"{}"))
+        return SealedRound(data_key.version, data_key.encrypt(msgspec.msgpack.encode(copy), ASSOCIATED_DATA), None)
+
+    async def send_copy(sealed: SealedRound) -> int:
+        return (await api_node.send_request(key, "PUT", f"{RECOVERY_ROUNDS_PATH}/1", encode_copy(sealed, b"")))[0]
+
+    sealed, records = seal_result(signed := sign_as_node(api_node, RESULT_2)), await api_node.read_records()
+    mutations = [replace(sealed, key_version=sealed.key_version + offset) for offset in (-1, 1)]
+    for index in (0, len(sealed.ciphertext) // 2, len(sealed.ciphertext) - 1):
+        ciphertext = bytearray(sealed.ciphertext)
+        ciphertext[index] ^= 1
+        mutations.append(replace(sealed, ciphertext=bytes(ciphertext)))
+    mutations += map(seal_result, mutate_fields(msgspec.to_builtins(signed)))
+    for mutation in mutations:
+        assert await send_copy(mutation) in (REFUSAL_STATUSES if mutation.key_version else {503}), mutation
+    assert not store_copy.called and await api_node.read_records() == records
+    assert await send_copy(sealed) == 200 and store_copy.called
+
+
 async def test_changed_request_is_refused_and_changes_nothing(api_node):
     """The Authorization header is the signature of every administrator's change, and of an audit's answer."""
     await api_node.enroll_member("site")
@@ -270,3 +333,23 @@ async def test_serving_pool_reads_no_uploaded_log(api_node):
     key = await api_node.enroll_member("site", is_revoked=True)
     await enter_state(api_node, "serving")
     assert await api_node.send_request(key, "POST", LOG_UPLOAD_PATH, b"not a log") == (200, None)
+
+
+async def test_member_that_brings_a_chain_is_not_the_actor_of_the_key_change(api_node):
+    key, keys = await api_node.enroll_member("viewer", Role.VIEWER), api_node.context.runtime.keys
+    for caller in (key, api_node.administrator_key):
+        chain = build_next_chain(keys.trust_root.chain, api_node.root_keys, KeySetChange())
+        assert await api_node.send_request(caller, "PUT", TRUST_PATH, chain) == (200, None)
+    records = await api_node.context.runtime.metadata.get_prefix(EVENT_PREFIX)
+    events = [event for value in records.values() for event in decode_message(value, list[Event])]
+    assert [event.actor for event in events if event.kind is EventKind.KEYS_CHANGED] == [None, "admin"]
+
+
+async def test_headers_restart_no_adoption_once_the_recovery_has_its_chain(api_node):
+    """So a revoked node key, which may sign a stored header, cannot delay a recovery that could otherwise end."""
+    case = await prepare_headers(api_node)
+    mode = api_node.context.ledger.log.state.mode
+    await api_node.update_log_state(mode=replace(mode, plan=replace(mode.plan, needs=RecoveryNeeds(None, ()))))
+    records = await api_node.read_records()
+    assert await api_node.send_request(case.key, case.method, case.target, case.message) == (200, None)
+    assert await api_node.read_records() == records

@@ -86,7 +86,7 @@ def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None)
 
 async def rotate_api_authority(client: PoolClient, pool_directory: Path, root_key_path: Path) -> TrustChain:
     """Replace the authority that sites trust. The key set brings each node its new key pair, so none restarts."""
-    check_pool_directory(client, pool_directory)
+    check_pool_directory(client, pool_directory, root_key_path)
     if client.credentials.identity.ca_certificate is None:
         raise CoframeError("the pool runs without TLS, so it has no API authority")
     async with open_root_session(client, root_key_path) as session:

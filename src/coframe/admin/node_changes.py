@@ -12,6 +12,7 @@ from coframe.admin.pool_directory import (
     check_empty_directory,
     issue_node_certificates,
     list_node_directories,
+    load_authorities,
     load_current_authorities,
     retire_certificates,
     write_node_directory,
@@ -86,13 +87,21 @@ def _read_directory_id(pool_directory: Path) -> str:
     return list_node_directories(pool_directory)[0].load_pool_record().identity.pool_id
 
 
-def check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
+def check_pool_directory(client: PoolClient, pool_directory: Path, root_key_path: Path | None = None) -> None:
     directory_id, trust_root = _read_directory_id(pool_directory), client.trust_root
     if not (
         trust_root.chain.has_directory_id(directory_id) if trust_root.chain else directory_id == trust_root.pool_id
     ):
         raise CoframeError(f"the credentials are of pool {trust_root.pool_id}, but {pool_directory} is of another pool")
-    load_current_authorities(pool_directory)
+    store_rotated_authority(pool_directory, root_key_path)
+
+
+def store_rotated_authority(pool_directory: Path, root_key_path: Path | None) -> None:
+    """Only the root key can give an outdated pool directory its API authority, and later steps do not get that key."""
+    root_key_path = root_key_path if root_key_path and root_key_path.exists() else None
+    authorities = load_current_authorities(pool_directory, root_key_path=root_key_path)
+    if root_key_path is not None and authorities.api.certificate != load_authorities(pool_directory).api.certificate:
+        authorities.save(pool_directory)
 
 
 async def _request_target(

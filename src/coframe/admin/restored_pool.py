@@ -31,18 +31,20 @@ from coframe.client.original_directory import is_original, write_claim
 from coframe.node.keys.key_files import save_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.node_set_hashes import mark_node_set_absent
-from coframe.node.recovery.event_records import build_gap_record
+from coframe.node.recovery.event_records import build_event_record, build_gap_record
 from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, HeldChange, build_held_record
 from coframe.node.recovery.restore import build_restore_records
 from coframe.node.settings import SETTINGS_FILE_NAME
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
+from coframe.node.state.reader_records import build_reader_records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.workers.supervisor import lock_node_directory
 from coframe.protocol.administration import MEMBERS_PATH
 from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError, RefusalError
+from coframe.protocol.events import describe_member_change
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_log import LogSegment, WitnessLog
@@ -160,7 +162,13 @@ def build_initial_records(
         snapshot_index = max(entry.index for entry in log.entries if entry.is_snapshot)
         recovery_records |= build_gap_record(manifest.log.head.message.index, snapshot_index)
     if administrator not in manifest.members:
-        recovery_records |= build_held_record(HeldChange(None, administrator=administrator, request=enrollment))
+        change = next((item for item in manifest.members if item.name == administrator.name), None), administrator
+        held = build_event_record(log.head.message.index if log else 0, describe_member_change(*change))
+        held |= build_reader_records([change], record.round_number if record else 0)
+        texts = {key: value.decode() for key, value in held.items()}
+        recovery_records |= build_held_record(
+            HeldChange(None, administrator=administrator, records=texts, request=enrollment)
+        )
     return InitialRecords(records | {key: value.decode() for key, value in recovery_records.items()})
 
 

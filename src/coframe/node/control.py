@@ -6,6 +6,7 @@ from typing import Self, TypeVar
 
 import aiohttp
 from aiohttp import web
+from msgspec import Raw
 
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.rpc import Endpoint, Handler, create_session, send_request, serve_routes
@@ -36,14 +37,14 @@ class ControlClient:
         await self._update_session.close()
 
     def open_reply(
-        self, node_index: int, path: str, message: Message | None = None, is_update: bool = False
+        self, node_index: int, path: str, message: Message | Raw | None = None, is_update: bool = False
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
         """Updates have their own connections. One that has carried only heartbeats needs TCP's slow start."""
         url = self._settings.get_control_url(node_index) + PATH_PREFIX
         endpoint = Endpoint(f"node {node_index}", url, self._settings.nodes[node_index].host)
         return send_request(self._update_session if is_update else self._session, endpoint, path, message)
 
-    async def call(self, node_index: int, path: str, reply_type: type[T], message: Message | None = None) -> T:
+    async def call(self, node_index: int, path: str, reply_type: type[T], message: Message | Raw | None = None) -> T:
         """A reply that does not decode counts as none."""
         async with self.open_reply(node_index, path, message) as response:
             content = await response.read()

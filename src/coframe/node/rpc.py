@@ -19,7 +19,7 @@ from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.tls import wrap_server_protocol
 
 READ_BUFFER_SIZE = 1 << 20
-MAX_REQUEST_SIZE = 256 << 20  # Above a late audit's ``MAX_TRANSCRIPT_SIZE`` in base64.
+MAX_REQUEST_SIZE = 256 << 20  # Above a late audit's ``MAX_TRANSCRIPT_SIZE``.
 INTEGRITY_STATUS = 422
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]

@@ -4,7 +4,7 @@ import asyncio
 import re
 import shlex
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import click
@@ -59,13 +59,15 @@ def enroll_members(
     else:
         raise CoframeError("give either a name, with or without --public-key, or --roster")
     addresses = [parse_address(host, DEFAULT_FIRST_PORT) for host in hosts]
-    enrollments = run_with_log(
+    enrollments, approval_errors = run_with_log(
         credentials,
         lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses),
-        withdraws_keys=lambda _: is_reissue,
+        withdraws_keys=lambda result: is_reissue and any(item.outcome != "proposed" for item in result[0]),
     )
     if csv_path is not None:
         write_csv(csv_path, Enrollment.__struct_fields__, map(astuple, enrollments))
+    if approval_errors:
+        raise RefusalError(Reason.APPROVAL_REQUIRED, "\n".join(error.message for error in approval_errors))
     if as_json:
         print_json(enrollments)
         return
@@ -93,8 +95,11 @@ async def _enroll_entries(
     is_reissue: bool,
     addresses: Sequence[tuple[str, int]],
     seed: bytes = b"",
-) -> list[Enrollment]:
-    """Enroll the entries that are new. A repeated call changes nothing, so an interrupted one can be rerun."""
+) -> tuple[list[Enrollment], list[RefusalError]]:
+    """Enroll the entries that are new. A repeated call changes nothing, so an interrupted one can be rerun.
+
+    Also return the refusal of each request that has become a proposal.
+    """
     existing = {member.name.casefold(): member for member in await client.list_members()}
     for entry in entries:
         if is_reissue and entry.name == client.credentials.name:
@@ -149,11 +154,25 @@ async def _enroll_entries(
         enrollments.append(Enrollment(entry.name, role, outcome, invitation, shown_organization))
     if invitations:  # The files come first: a member whose token was lost could not join.
         save_invitations(output_directory, invitations)
+    proposed_names, approval_errors = set[str](), list[RefusalError]()
+
+    async def send_change(request: Awaitable[None], names: Iterable[str]) -> None:
+        try:
+            await request
+        except RefusalError as error:
+            if error.reason is not Reason.APPROVAL_REQUIRED:
+                raise
+            proposed_names.update(names)
+            approval_errors.append(error)
+
     for batch in await client.split_members(changes):
-        await put_enrollments(client, {member.name: member for member in existing.values()}, batch)
+        expected = {member.name: member for member in existing.values()}
+        await send_change(put_enrollments(client, expected, batch), (member.name for member in batch))
+    moves = {name: moves[name] for name in moves if name not in proposed_names}  # That proposal has the organization.
     for pairs in filter(None, await client.split_members(list(moves.items()))):
-        await change_members(client, "POST", "/v1/admin/organizations", dict(pairs))
-    return enrollments
+        await send_change(change_members(client, "POST", "/v1/admin/organizations", dict(pairs)), dict(pairs))
+    enrollments = [replace(item, outcome="proposed") if item.name in proposed_names else item for item in enrollments]
+    return enrollments, approval_errors
 
 
 async def put_enrollments(client: PoolClient, expected: Mapping[str, Member], pending: Sequence[Member]) -> None:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from coframe.admin.region_checks import repeat_missing_revocations
 from coframe.cli.client import change_members, run_with_log
 from coframe.cli.pool.roster import normalize_name
 from coframe.cli.pool.started_commands import StartedReinstatement
@@ -15,6 +16,11 @@ from coframe.protocol.members import Member
 from coframe.protocol.organizations import count_organizations
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.status import MEMBER_STATUS_PATH, MemberStatus
+
+
+async def _send_revocations(client: PoolClient, names: list[str]) -> None:
+    for batch in await client.split_members(names):
+        await change_members(client, "POST", "/v1/admin/revocations", batch)
 
 
 def revoke_members(names: Sequence[str], credentials: Path, is_forced: bool) -> None:
@@ -38,8 +44,13 @@ def revoke_members(names: Sequence[str], credentials: Path, is_forced: bool) -> 
                 "pass --force"
             )
         config = await client.download_message(settings.config, PoolConfig)
-        for batch in await client.split_members(revoked):
-            await change_members(client, "POST", "/v1/admin/revocations", batch)
+        await _send_revocations(client, revoked)
+        if node_indices := await repeat_missing_revocations(client, set(revoked), _send_revocations):
+            click.echo(
+                f"warning: nodes {node_indices} lacked the revocation that a node had acknowledged, so it was sent to "
+                "them again. That node's host may have dropped it.",
+                err=True,
+            )
         revoked_names, quorum = set(revoked), config.rounds.quorum
         count = count_organizations(item for item in members if item.is_active_site and item.name not in revoked_names)
         if count < quorum:

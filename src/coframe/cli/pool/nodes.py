@@ -212,8 +212,8 @@ def show_nodes(
         click.echo(f"Pending: {status.pending_step}. Follow it with: {command}")
 
 
-async def _fetch_checked_status(client: PoolClient, pool_directory: Path) -> NodeSetStatus:
-    node_changes.check_pool_directory(client, pool_directory)
+async def _fetch_checked_status(client: PoolClient, pool_directory: Path, root_key_path: Path) -> NodeSetStatus:
+    node_changes.check_pool_directory(client, pool_directory, root_key_path)
     return await node_changes.fetch_node_status(client)
 
 
@@ -261,7 +261,7 @@ def add_nodes(
     is_relative = node_count is None and not addresses
 
     async def request_growth(client: PoolClient) -> tuple[StartedNodeChange, NodeSet]:
-        status = await _fetch_checked_status(client, pool_directory)
+        status = await _fetch_checked_status(client, pool_directory, root_key_path)
         await require_root_key(client, root_key_path)
         requested = _find_interrupted_change(status, pool_directory, True, node_count, is_relative)
         first_index = status.node_set.serving_count
@@ -313,7 +313,7 @@ def remove_nodes(
     root_key_path = root_key_path or get_root_key_path(credentials)
 
     async def request_removal(client: PoolClient) -> StartedNodeChange:
-        status = await _fetch_checked_status(client, pool_directory)
+        status = await _fetch_checked_status(client, pool_directory, root_key_path)
         await require_root_key(client, root_key_path)
         certified_count = len(chain.key_set.message.nodes) if (chain := client.trust_root.chain) else 0
         min_count = node_count or certified_count - NODE_COUNT_STEP
@@ -380,16 +380,19 @@ def replace_node(
     root_key_path: Path | None = None,
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
+    root_key_path = root_key_path or get_root_key_path(credentials)
     address = None if host is None else parse_hosts([host])[0]
     list_node_directories(pool_directory)  # Raises for any other directory.
     previous_address = node_changes.find_previous_address(node_changes.read_stored_node_set(pool_directory), node_index)
 
     async def fetch_storage(client: PoolClient) -> NodeStorage | None:
-        node_changes.check_pool_directory(client, pool_directory)
+        node_changes.check_pool_directory(client, pool_directory, root_key_path)
         return await fetch_node_storage(client)
 
     async def request_move(client: PoolClient, address: NodeAddress) -> NodeSet:
-        started = await _record_baseline(client, credentials, await _fetch_checked_status(client, pool_directory))
+        started = await _record_baseline(
+            client, credentials, await _fetch_checked_status(client, pool_directory, root_key_path)
+        )
         node_set = await node_changes.move_node(client, pool_directory, node_index, address, output_directory)
         _record_request(credentials, started, node_set)
         return node_set
@@ -406,6 +409,7 @@ def replace_node(
         elif node_changes.format_host(address) == node_changes.format_host(previous_address):
             keeps_address = run_with_client(credentials, _is_pool_unavailable)
     if address is None or keeps_address:
+        node_changes.store_rotated_authority(pool_directory, root_key_path)
         node_changes.write_replacement_node(
             pool_directory, node_index, output_directory, running, keeps_address, credentials
         )
@@ -423,7 +427,7 @@ def replace_node(
             "Before you start the node, copy the other nodes' archive_url and archive_options into that file.",
             err=True,
         )
-    _revoke_replaced_key(credentials, root_key_path or get_root_key_path(credentials), node_index, running is not None)
+    _revoke_replaced_key(credentials, root_key_path, node_index, running is not None)
     command = f"coframe node run {shlex.quote(str(output_directory))}"
     click.echo(f"Start it at {host or f'the address of node {node_index}'}: {command}")
     click.echo(f"Then certify its key: coframe pool nodes --wait -c {shlex.quote(str(credentials))}")

@@ -94,7 +94,14 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
         else:
             commit_other_settings(directory)
     if as_json:
-        print_json({"changes": changes, "inputs": resolved.selection, "is_committed": not is_dry_run})
+        print_json(
+            {
+                "changes": changes,
+                "reissued_readers": replaced_names,
+                "inputs": resolved.selection,
+                "is_committed": not is_dry_run,
+            }
+        )
         return
     if source is not None:
         click.echo(format_inputs(resolved))

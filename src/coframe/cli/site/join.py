@@ -148,6 +148,8 @@ def redeem_invitation(
         options, is_declared = source.logs.options if source else options, True
         limits = stored.pins.limits or PinnedLimits()
         write_settings_file(directory, format_initial_settings(data, proxy, options, limits, min_transition_count))
+    if terms is None and settings_path.exists():  # The manifest keeps the proxy if that file is lost.
+        commit_other_settings(directory)
     if terms is not None:
         stored = _commit_declaration(directory, manifest, source, is_declared)
         config, quorum, policy = terms.config, terms.quorum, load_settings(directory).disclosure

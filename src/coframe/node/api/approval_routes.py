@@ -14,7 +14,7 @@ from coframe.node.api.request_ids import apply_request_once
 from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.recovery.event_records import attribute_approval
 from coframe.node.state.change_records import attach_proposal, get_current_request
-from coframe.node.state.ledger import SETTINGS_KEY
+from coframe.node.state.ledger import CONFIG_PREFIX, SETTINGS_KEY
 from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.administration import APPROVALS_PATH
 from coframe.protocol.api import PoolSettings
@@ -34,6 +34,7 @@ from coframe.protocol.encoding import decode_message, encode_message, hash_messa
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.events import Event, EventKind
 from coframe.protocol.members import Member
+from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata.write_conditions import WriteCondition, require_for_writes
 
@@ -57,6 +58,13 @@ async def _submit_proposal(context: ApiContext, proposal: Proposal) -> NoReturn:
     )
 
 
+async def _has_ever_opened_deltas(context: ApiContext, settings: PoolSettings) -> bool:
+    """A round's deltas stay open to every site after the pool has restricted those of later rounds."""
+    stored = await context.runtime.metadata.get_prefix(CONFIG_PREFIX)
+    configs = [await context.records.get_config(blob) for blob in (settings.config, context.runtime.genesis.config)]
+    return any(item.has_open_deltas for item in (*configs, *(decode_message(v, PoolConfig) for v in stored.values())))
+
+
 @asynccontextmanager
 async def guard_member_writes(
     call: Call, caller: Member
@@ -66,7 +74,7 @@ async def guard_member_writes(
 
     async def check_changes(changes: Sequence[MemberChange]) -> None:
         if settings.requires_approval:
-            has_open_deltas = (await context.records.get_config(settings.config)).has_open_deltas
+            has_open_deltas = await _has_ever_opened_deltas(context, settings)
             if any(needs_approval(*change, has_open_deltas) for change in changes):
                 descriptions, time_ms = describe_member_changes(changes), get_unix_time_ms()
                 proposal = Proposal(caller.name, call.public_key, time_ms, descriptions, tuple(changes))

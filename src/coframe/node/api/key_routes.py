@@ -10,6 +10,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.api.log_routes import may_lack_log
 from coframe.node.http_buffers import build_reply
 from coframe.node.keys.member_chains import LATE_CHAIN_NOTICE, has_confirmed_log
+from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.state.change_records import CHANGE_PREFIX, decode_changes
 from coframe.node.state.ledger import LOGGED_TRUST_VERSION_KEY
 from coframe.node.state.node_set import fetch_node_set
@@ -57,7 +58,9 @@ async def put_chain(call: Call, member: Member | None) -> None:
         raise RefusalError(Reason.CONFLICT, message)
     # A node that has just lost its key cannot encrypt the entry. Its error makes the caller ask another node.
     if was_certified or runtime.keys.is_certified:
-        await _log_change(call.context, chain)
+        # Any other member has only brought a chain that the root signed earlier.
+        with attribute_entries(member.name if member is not None and is_administrator else None):
+            await _log_change(call.context, chain)
 
 
 async def _log_change(context: ApiContext, chain: TrustChain) -> None:

@@ -137,8 +137,9 @@ async def _verify_transcript(call: Call, progress: _Progress, transcript: memory
         if actual != answers[index]:
             message = f"answer {index} has hash {actual.digest}, but {answers[index].digest} is already recorded"
             raise RefusalError(Reason.CONFLICTING_ANSWER, message)
-    request = LateAuditRequest(round_number, progress.submission.participant, answers, bytes(transcript))
-    return await context.control.call(context.runtime.settings.node_index, LATE_AUDIT_PATH, bool, request)
+    request = LateAuditRequest(round_number, progress.submission.participant, answers)
+    body = await asyncio.to_thread(request.encode_body, transcript)
+    return await context.control.call(context.runtime.settings.node_index, LATE_AUDIT_PATH, bool, body)
 
 
 async def post_late_transcript(call: Call, member: Member) -> LateAuditStatus:

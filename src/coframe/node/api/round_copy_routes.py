@@ -65,7 +65,7 @@ async def upload_copy(call: Call, member: Member) -> None:
                 return
             config = await call.context.records.get_config((await ledger.get_settings()).config)
             size_limit = MAX_SEALED_ROUND_SIZE + MAX_UPDATE_BYTES_PER_WEIGHT * get_parameter_count(config.model)
-            sealed, update = decode_copy(await call.read_body(size_limit))
+            sealed, update = await asyncio.to_thread(decode_copy, await call.read_body(size_limit))
             try:
                 copy = await asyncio.to_thread(open_copy, runtime.keys, sealed, ledger.log.state.tail)
                 if (actual := copy.result.message.round_number) != round_number:

@@ -45,7 +45,7 @@ class EntryContent(Message, frozen=True):
 
 
 @contextmanager
-def attribute_entries(actor: str) -> Iterator[None]:
+def attribute_entries(actor: str | None) -> Iterator[None]:
     token = _ACTOR.set(actor)
     try:
         yield

@@ -100,7 +100,10 @@ def open_copy(keys: NodeKeys, sealed: SealedRound, tail: LogTail) -> RoundCopy:
     if sealed.key_version > keys.data_key.version:
         raise IntegrityError(f"the copy has data key {sealed.key_version}, expected at most {keys.data_key.version}")
     plaintext = keys.get_data_key(sealed.key_version).decrypt(sealed.ciphertext, ASSOCIATED_DATA)
-    copy = msgspec.msgpack.decode(plaintext, type=RoundCopy)
+    try:
+        copy = msgspec.msgpack.decode(plaintext, type=RoundCopy)
+    except msgspec.DecodeError as error:  # A stolen data key can encrypt anything.
+        raise IntegrityError(f"the decrypted copy is malformed: {error}") from error
     number = keys.trust_root.verify_stored_message(copy.result, keys.trust_root.region_threshold).round_number
     discontinuities = (signed.message for signed in tail.discontinuities)
     is_abandoned = any(copy.era < item.epoch.era and item.round_number <= number for item in discontinuities)

@@ -6,6 +6,7 @@ from itertools import accumulate, pairwise
 
 import structlog
 from aiohttp import web
+from msgspec import Raw
 
 from coframe.aggregation.context import RoundContext
 from coframe.concurrency.memory_budget import MemoryBudget
@@ -16,7 +17,7 @@ from coframe.node.rounds.accumulator import EVALUATION_BYTES_PER_WEIGHT
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Message, PositiveCount, decode_message
+from coframe.protocol.encoding import Message, PositiveCount, decode_message, encode_message
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import MemberName
 from coframe.protocol.standings import VERSION_3_FORGERY_REASONS
@@ -34,7 +35,13 @@ class LateAuditRequest(Message, frozen=True):
     round_number: PositiveCount
     participant: MemberName
     answers: tuple[BlobRef, ...]
-    transcript: bytes  # The contents of ``answers``, concatenated. The sender has checked their hashes.
+
+    def encode_body(self, transcript: memoryview) -> Raw:
+        """``transcript`` has the contents of ``answers``, whose hashes the sender has checked.
+
+        It follows a line break as it is, since its Base64 would block both workers' event loops.
+        """
+        return Raw(b"".join((encode_message(self), b"\n", transcript)))
 
 
 def split_transcript(answers: tuple[BlobRef, ...], transcript: bytes | memoryview) -> list[memoryview]:
@@ -54,15 +61,16 @@ class LateAuditVerifier:
 
     async def handle_request(self, request: web.Request) -> web.Response:
         """Reply whether the audit has passed."""
-        message = decode_message(await request.read(), LateAuditRequest)
+        end = (body := await request.read()).index(b"\n")
+        message, transcript = decode_message(body[:end], LateAuditRequest), memoryview(body)[end + 1 :]
         key = message.round_number, message.participant, message.answers
-        return build_reply(await self._results.get_result(key, partial(self._verify_in_turn, message)))
+        return build_reply(await self._results.get_result(key, partial(self._verify_in_turn, message, transcript)))
 
-    async def _verify_in_turn(self, message: LateAuditRequest) -> bool:
+    async def _verify_in_turn(self, message: LateAuditRequest, transcript: memoryview) -> bool:
         self._request_count += 1
         try:
             async with self._lock:
-                return await self._verify_audit(message)
+                return await self._verify_audit(message, transcript)
         except RefusalError as error:
             if not is_proof_of_absence(error, True):
                 raise
@@ -73,7 +81,7 @@ class LateAuditVerifier:
             if not self._request_count:
                 self._context = None
 
-    async def _verify_audit(self, message: LateAuditRequest) -> bool:
+    async def _verify_audit(self, message: LateAuditRequest, transcript: memoryview) -> bool:
         ended = await self._records.get_ended_round(await self._view.refresh(), message.round_number)
         record, commitment = (
             ended.report.get_private_record(),
@@ -83,7 +91,7 @@ class LateAuditVerifier:
             self._context, loader = None, ContextLoader(self._blobs.get, asyncio.to_thread)
             self._context = await loader.load_context(record, ended.report.secret, is_for_verdicts=True)
         payload = await self._blobs.get(commitment.payload)
-        arguments = commitment, payload, split_transcript(message.answers, message.transcript), None, 1, None
+        arguments = commitment, payload, split_transcript(message.answers, transcript), None, 1, None
         async with self._memory.reserve_bytes(EVALUATION_BYTES_PER_WEIGHT * record.base_weights.size // WEIGHT_SIZE):
             refusal = (await asyncio.to_thread(self._context.evaluate_submission, *arguments)).refusal
         has_passed = refusal is None or refusal.reason not in VERSION_3_FORGERY_REASONS
