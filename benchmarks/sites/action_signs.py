@@ -16,7 +16,7 @@ import numpy as np
 
 from benchmarks.site_models.views import RawEpisode, decode_real_logs, list_episodes, write_logs
 from coframe.datasets import LogOptions, Logs, LogSource, open_logs, read_public_data
-from coframe.datasets.action_signs import ActionEstimator, LoggedTransitions, collect_transitions
+from coframe.datasets.action_signs import ActionEstimator, collect_transitions
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.public_data import PublicData, split_public_data
 from coframe.simulation.warehouse import generate_raw_episodes
@@ -30,13 +30,13 @@ def count_findings(public: Logs, sites: Iterable[Logs], swapped_orders: Sequence
     counts, names = Counter[str](), public.actions.names
     for logs in sites:
         clips = LogSource(logs, stem).sample_clips(4096, b"").clips
-        current, following, actions = transitions = collect_transitions(clips)
+        actions = (transitions := collect_transitions(clips)).actions
         counts.update(sites=1, false_alarms=estimator.find_better_readings(names, transitions) != ([], None))
         for index, signs in enumerate(1 - 2 * np.eye(len(names))):
-            readings = estimator.find_better_readings(names, LoggedTransitions(current, following, actions * signs))
+            readings = estimator.find_better_readings(names, transitions._replace(actions=actions * signs))
             counts.update(flips=1, found_flips=index in readings.negated_indices)
         for order in swapped_orders:
-            readings = estimator.find_better_readings(names, LoggedTransitions(current, following, actions[:, order]))
+            readings = estimator.find_better_readings(names, transitions._replace(actions=actions[:, order]))
             counts.update(swaps=1, found_swaps=readings.exchange is not None)
     return counts
 

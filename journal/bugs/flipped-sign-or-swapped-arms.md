@@ -17,20 +17,22 @@ A mirrored camera looks alike, so the check follows the camera adapter and the a
 | Ridge regression alone, with a limit of 0.5 | 10 false alarms in 150 sites. From half an episode, it extrapolated one joint worse than its mean does. We had seen none in a first sample of 33. |
 | A negative correlation, which large logs would make significant | Correct columns reached -0.85. |
 | A Gaussian kernel | No better on the real logs, and 1 of 24 flips instead of 19 with two synthetic public episodes |
-| **The regression where it beats the mean, or the mean** | Below |
+| The regression where it beats the mean, or the mean | No false alarm on these logs, and we shipped it. A model testing outages then saw a correct site decline. Its camera pans over a periodic texture, so an action's effect reverses with the position: 7 of 240 columns with six episodes, and 70 of 240 with one. |
+| The same, for columns whose regression validates on each half of the public episodes | At a limit of 0.5 it found no flip of the warehouse, and at 0.65 the texture's false alarms returned. |
+| **The same, if a local kernel regression confirms it and the site has 12 clips** | Below. On the texture, 0 false alarms in 288 sites of 6 or 12 episodes, with new seeds. One episode, once centered, misled the local regression too (39 of 240), so it is compared only with the mean. |
 
-`python -m benchmarks.sites.action_signs LOGS` gives the following. Each G1 site is one episode. The limits were chosen on these same cases, and all six episodes show one task.
+`python -m benchmarks.sites.action_signs LOGS` gives the following. Each G1 site is one episode, so only the mean applies to it. The limits were chosen on these same cases, and all six episodes show one task.
 
 | Logs | False alarms | Flipped columns found | Swaps found |
 |---|---|---|---|
-| G1, 1 public episodes | 0 of 30 | 733 of 780 | 60 of 60 |
-| G1, 2 public episodes | 0 of 60 | 1,487 of 1,560 | 120 of 120 |
-| G1, 3 public episodes | 0 of 60 | 1,518 of 1,560 | 120 of 120 |
+| G1, 1 public episodes | 0 of 30 | 732 of 780 | 60 of 60 |
+| G1, 2 public episodes | 0 of 60 | 1,465 of 1,560 | 120 of 120 |
+| G1, 3 public episodes | 0 of 60 | 1,469 of 1,560 | 120 of 120 |
 | Warehouse, 1 public scenes | 0 of 40 | 9 of 120 | 0 of 0 |
 | Warehouse, 8 public scenes | 0 of 40 | 80 of 120 | 0 of 0 |
 
-**Still unseen.** A column whose effect the published episodes do not show, such as the warehouse robot's turn; flipped recordings that are under 5% of the buffer or share a directory with correct ones; and pools without public logs.
+**Still unseen.** A column whose effect the published episodes do not show, such as the warehouse robot's turn; a centered command in logs of under 12 clips; flipped recordings that are under 5% of the buffer or share a directory with correct ones; and pools without public logs.
 
-**Test.** `tests/logs/test_action_signs.py`. It replaces two expected failures, which gave `match_logs` no public episode; `test_changed_actions_of_the_only_public_episode_are_refused` has their logs. `test_flipped_sign_of_an_arm_that_no_camera_shows_is_refused` is expected to fail.
+**Test.** `tests/logs/test_action_signs.py`. The two earlier expected failures gave `match_logs` no public episode. Their logs have one episode, and stay expected failures in `test_changed_actions_of_the_only_public_episode_are_refused`, as does an arm that no camera shows.
 
-**Cost.** 0.12 s of CPU time a round, for 136,000 real transitions (three runs). A site whose task holds a joint on the other side of zero needs `actions_as_logged`. `site join` decodes 512 transitions, and the buffer has 4 more bytes for each action value.
+**Cost.** 0.12 s of CPU time a round for 136,000 real transitions (three runs), before the local regression was added. A site whose task holds a joint on the other side of zero needs `actions_as_logged`. `site join` decodes 1,024 transitions, and the buffer has 4 more bytes for each action value.

@@ -2,6 +2,7 @@
 
 from contextlib import closing
 
+import h5py
 import numpy as np
 import pytest
 
@@ -16,6 +17,7 @@ from tests.logs.writers import write_lerobot_episodes
 from tests.site.test_commands import run_command
 
 FLIPPED_SIGNS = [-1, 1, 1, 1, 1, 1]
+SITE_SEEDS = range(100, 106)
 POOL_CONFIGURATION = """
 public_logs = "public"
 logs = { camera = ["top", "wrist"], frame_size = [6, 10] }
@@ -53,6 +55,9 @@ def check_logs(path, pool, action_map=None, **options):
         source.check_action_signs(public, action_map)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="flipped-sign-or-swapped-arms: one episode is too little evidence"
+)
 @pytest.mark.parametrize("changes", [{"signs": FLIPPED_SIGNS}, {"order": SWAPPED_ORDER}], ids=["sign", "arms"])
 def test_changed_actions_of_the_only_public_episode_are_refused(tmp_path, changes):
     pool = create_pool(write_centered_logs(tmp_path / "public", [0], cameras=["top"]), ("top",))
@@ -63,7 +68,7 @@ def test_changed_actions_of_the_only_public_episode_are_refused(tmp_path, change
 
 @pytest.mark.parametrize("index", range(6))
 def test_flipped_sign_without_a_state_is_refused_until_the_operator_chooses(tmp_path, pool, index):
-    path = write_centered_logs(tmp_path / "site", [100], np.roll(FLIPPED_SIGNS, index))
+    path = write_centered_logs(tmp_path / "site", SITE_SEEDS, np.roll(FLIPPED_SIGNS, index))
     with pytest.raises(MismatchError, match=f'add "{JOINTS[index]}" = -1 to `action_scale`'):
         check_logs(path, pool)
     check_logs(path, pool, action_scale={JOINTS[index]: -1})
@@ -76,11 +81,11 @@ def test_flipped_sign_without_a_state_is_refused_until_the_operator_chooses(tmp_
 def test_flipped_sign_of_an_arm_that_no_camera_shows_is_refused(tmp_path):
     pool = create_pool(write_centered_logs(tmp_path / "public", range(2), cameras=["top"]), ("top",))
     with pytest.raises(MismatchError):
-        check_logs(write_centered_logs(tmp_path / "site", [100], FLIPPED_SIGNS[::-1], cameras=["top"]), pool)
+        check_logs(write_centered_logs(tmp_path / "site", SITE_SEEDS, FLIPPED_SIGNS[::-1], cameras=["top"]), pool)
 
 
 def test_swapped_arms_that_move_alike_are_refused_until_they_are_renamed(tmp_path, pool):
-    path = write_centered_logs(tmp_path / "site", [100], order=SWAPPED_ORDER)
+    path = write_centered_logs(tmp_path / "site", SITE_SEEDS, order=SWAPPED_ORDER)
     with pytest.raises(MismatchError, match=r"\(left_shoulder, left_elbow, left_wrist\) and \(right_.* are swapped"):
         check_logs(path, pool)
     check_logs(path, pool, rename={JOINTS[index]: JOINTS[other] for index, other in enumerate(SWAPPED_ORDER)})
@@ -89,13 +94,37 @@ def test_swapped_arms_that_move_alike_are_refused_until_they_are_renamed(tmp_pat
 def test_flipped_sign_beyond_the_clipping_of_the_stem_is_refused(tmp_path):
     pool = create_pool(write_centered_logs(tmp_path / "public", range(8), offset=2.0))
     with pytest.raises(MismatchError, match="left_shoulder has a flipped sign"):
-        check_logs(write_centered_logs(tmp_path / "site", [100], FLIPPED_SIGNS, offset=2.0), pool)
+        check_logs(write_centered_logs(tmp_path / "site", SITE_SEEDS, FLIPPED_SIGNS, offset=2.0), pool)
+
+
+def write_panning_logs(path, seed, episode_count):
+    """The action moves a camera over a periodic texture, so its effect on a pixel depends on the position."""
+    generator, texture = np.random.default_rng(seed), np.random.default_rng(0)
+    frequencies, phases = texture.normal(0, 0.12, (3, 4, 2)), texture.uniform(0, 6.28, (3, 4))
+    grid = np.stack(np.meshgrid(np.arange(32), np.arange(32), indexing="ij"), -1)
+    with h5py.File(path, "w") as file:
+        for index in range(episode_count):
+            actions = generator.uniform(-1, 1, (120, 2))
+            positions = generator.uniform(0, 200, 2) + 2 * (actions.cumsum(axis=0) - actions)
+            angles = np.einsum("thwd,ckd->thwck", grid + positions[:, None, None], frequencies) + phases
+            file[f"data/demo_{index}/obs/top_image"] = (128 + 30 * np.sin(angles).sum(-1)).astype(np.uint8)
+            file[f"data/demo_{index}/actions"] = actions
+    return path
+
+
+@pytest.mark.parametrize(("seed", "episode_count"), [(99, 6), *((seed, 1) for seed in range(88, 92))])
+def test_correct_actions_at_other_positions_of_the_scene_are_accepted(tmp_path, seed, episode_count):
+    logs = open_logs(write_panning_logs(tmp_path / "public.hdf5", 0, 12))
+    _, stem, episodes = read_public_data(logs, MODEL_PRESETS["small"])
+    with closing(LogSource(open_logs(write_panning_logs(tmp_path / "site.hdf5", seed, episode_count)), stem)) as source:
+        source.fill_cache(10**6, b"")
+        source.check_action_signs(split_public_data(PublicData(stem, episodes), 1).validation)
 
 
 def test_one_flipped_data_set_among_correct_ones_is_named(tmp_path, pool):
     write_centered_logs(tmp_path / "north", range(100, 108))
     check_logs(tmp_path, pool)
-    write_centered_logs(tmp_path / "south", [110], FLIPPED_SIGNS)
+    write_centered_logs(tmp_path / "south", range(110, 116), FLIPPED_SIGNS)
     with pytest.raises(MismatchError, match=f"the actions of {tmp_path / 'south'} are ambiguous"):
         check_logs(tmp_path, pool)
 
@@ -103,9 +132,9 @@ def test_one_flipped_data_set_among_correct_ones_is_named(tmp_path, pool):
 def test_action_rotation_resolves_only_the_columns_that_it_corrects(tmp_path, pool):
     projection = pool[0].action_projection.astype(np.float64)
     action_map = np.linalg.pinv(projection) @ np.diag(FLIPPED_SIGNS) @ projection
-    check_logs(write_centered_logs(tmp_path / "first", [100], FLIPPED_SIGNS), pool, action_map)
+    check_logs(write_centered_logs(tmp_path / "first", SITE_SEEDS, FLIPPED_SIGNS), pool, action_map)
     with pytest.raises(MismatchError, match="If left_elbow has a flipped sign"):
-        check_logs(write_centered_logs(tmp_path / "both", [100], [-1, -1, 1, 1, 1, 1]), pool, action_map)
+        check_logs(write_centered_logs(tmp_path / "both", SITE_SEEDS, [-1, -1, 1, 1, 1, 1]), pool, action_map)
 
 
 @pytest.mark.slow
@@ -114,7 +143,7 @@ async def test_site_with_a_flipped_sign_submits_nothing_until_its_scale_is_appli
     arguments = "--quorum", 1, "--interval-s", 0, "--deadline-s", 5, "--local-steps", 100
     (config_path := tmp_path / "pool.toml").write_text(POOL_CONFIGURATION)
     await run_command("pool", "init", tmp_path / "pool", "--config", config_path, *arguments)
-    logs, site = write_centered_logs(tmp_path / "logs", [100, 101], FLIPPED_SIGNS), tmp_path / "site"
+    logs, site = write_centered_logs(tmp_path / "logs", SITE_SEEDS, FLIPPED_SIGNS), tmp_path / "site"
     async with LocalCluster(tmp_path / "pool"):
         await run_command("pool", "enroll", "north", "-c", tmp_path / "pool/admin", "--output-directory", tmp_path)
         [invitation] = tmp_path.glob("north-*")

@@ -27,9 +27,11 @@ ASSUMPTION = "actions_as_logged"
 
 # Of another reading's squared error to that of the logged actions: by the regression, and by the public mean.
 _MAX_FLIP_RATIO, _MAX_EXCHANGE_RATIO, _MAX_MEAN_RATIO = 0.4, 0.5, 0.25
+_MAX_LOCAL_RATIO = 0.6  # By the local regression, which must confirm the linear one.
+_MIN_REGRESSION_CLIP_COUNT = 12  # Centering fewer clips moves their frames to other positions of the scene.
 _RIDGE_PENALTY = 0.3  # Relative to the mean squared norm of an example.
 _ERROR_FLOOR = 8.0**2  # In squared action levels: a quarter of a public standard deviation.
-_MAX_PUBLIC_COUNT, _MAX_SCORED_COUNT = 1024, 4096  # In transitions.
+_MAX_PUBLIC_COUNT, _MAX_SCORED_COUNT = 1024, 2048  # In transitions.
 _MIN_SCORED_COUNT = 100
 _MIN_DIRECTORY_SHARE = 0.05  # Of the transitions. Testing each episode of large logs would multiply the false alarms.
 
@@ -38,6 +40,7 @@ class LoggedTransitions(NamedTuple):
     current: Int16Array  # [transition, feature]
     following: Int16Array
     actions: NDArray[np.floating]  # [transition, action], before the stem clips them
+    clip_count: int
 
 
 class BetterReadings(NamedTuple):
@@ -51,8 +54,12 @@ def _build_regressors(current: Int16Array, following: Int16Array) -> Values:
 
 
 def _is_clearly_better(errors: Values, logged_errors: Values, max_ratio: float) -> NDArray[np.bool_]:
-    """Both are [estimator, ...]. The regression counts only where it beats the mean, since it can extrapolate badly."""
+    """Both are [estimator, ...]: the linear regression, the public mean and the local regression.
+
+    The linear one can extrapolate badly: an action can change the frames in opposite ways at two positions.
+    """
     by_regression = (errors[0] < max_ratio * logged_errors[0]) & (errors[0] < errors[1])
+    by_regression &= errors[2] < _MAX_LOCAL_RATIO * logged_errors[2]
     return np.asarray(by_regression | (errors[1] < _MAX_MEAN_RATIO * logged_errors[1]))
 
 
@@ -67,6 +74,18 @@ class ActionEstimator:
         self._mean_levels, gram = levels.mean(axis=0), regressors @ regressors.T
         gram += _RIDGE_PENALTY * max(gram.diagonal().mean(), 1.0) * np.eye(len(gram))
         self._weights = regressors.T @ np.linalg.solve(gram, levels - self._mean_levels)
+        self._frames, self._changes = np.hsplit(regressors, 2)
+        kernel = self._compute_kernel(regressors) + _RIDGE_PENALTY * np.eye(len(gram))
+        self._local_weights = np.linalg.solve(kernel, levels - self._mean_levels)
+
+    def _compute_kernel(self, regressors: Values) -> Values:
+        """Return [transition, public transition]: linear in the change, and Gaussian in the first frame."""
+        frames, changes = np.hsplit(regressors, 2)
+        norms, public_norms, change_norms = (
+            np.square(item).sum(axis=1) for item in (frames, self._frames, self._changes)
+        )
+        distances = (norms[:, None] + public_norms - 2 * frames @ self._frames.T) / max(public_norms.mean(), 1.0)
+        return np.asarray((changes @ self._changes.T / max(change_norms.mean(), 1.0) + 1) * np.exp(-distances))
 
     def find_better_readings(
         self, names: Sequence[str], transitions: LoggedTransitions, action_map: Values | None = None
@@ -74,8 +93,12 @@ class ActionEstimator:
         """Return the readings that fit clearly better than the logged actions, with and without `action_map`."""
         stem, actions = self._stem, transitions.actions.astype(np.float64)
         center, scale = stem.action_center.astype(np.float64), stem.action_scale.astype(np.float64)
-        levels = _build_regressors(transitions.current, transitions.following) @ self._weights + self._mean_levels
-        estimates = np.stack([levels, np.zeros_like(levels)]) / scale + center  # [estimator, transition, action]
+        levels = np.zeros((3, *actions.shape))  # [estimator, transition, action]
+        if transitions.clip_count >= _MIN_REGRESSION_CLIP_COUNT:
+            regressors = _build_regressors(transitions.current, transitions.following)
+            levels[0] = regressors @ self._weights + self._mean_levels
+            levels[2] = self._compute_kernel(regressors) @ self._local_weights + self._mean_levels
+        estimates = levels / scale + center
         floors = _ERROR_FLOOR / np.square(scale)
 
         def measure_errors(values: Values) -> Values:
@@ -90,7 +113,7 @@ class ActionEstimator:
         pair_errors -= 2 * estimates.transpose(0, 2, 1) @ actions / len(actions)
         exchange, max_gain = None, 0.0
         for first, second in list_exchanges(names):
-            shape, indices = (2, 2, len(first)), first + second  # [estimator, arm, column]
+            shape, indices = (3, 2, len(first)), first + second  # [estimator, arm, column]
             before, after = (
                 item.reshape(shape).sum(axis=2)
                 for item in (errors[:, indices], pair_errors[:, indices, second + first])
@@ -110,7 +133,8 @@ def collect_transitions(clips: Sequence[ClipFeatures]) -> LoggedTransitions:
         starts, ends = clip.windows[-offset % stride :: stride, :2].T
         parts.append((clip.frame_features[starts], clip.frame_features[ends], clip.actions[starts]))
         offset += len(clip.windows)
-    return LoggedTransitions(*map(np.concatenate, zip(*parts, strict=True)))
+    current, following, actions = map(np.concatenate, zip(*parts, strict=True))
+    return LoggedTransitions(current, following, actions, len(clips))
 
 
 def _count_transitions(clips: Sequence[ClipFeatures]) -> int:

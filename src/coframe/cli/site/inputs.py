@@ -21,7 +21,7 @@ from coframe.site.inspection import estimate_distinct_transitions
 from coframe.site.manifest import Manifest
 from coframe.site.site_inputs import keep_action_positions
 
-_SIGN_CHECK_TRANSITION_COUNT = 512
+_SIGN_CHECK_TRANSITION_COUNT = 1024
 
 
 @contextlib.contextmanager
