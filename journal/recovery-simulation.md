@@ -89,3 +89,13 @@ and opened no round, with a message that names `pool adopt`. Accepting it would 
 | 500212101 | A fork of the log, though of no revision: the entry that appointed a new site was replaced | [Inherent](recovery-limits.md#inherent), like disks from before the first sites: only the administrator witnessed that log, and answered before the new site had uploaded its own. The manual said that an online site suffices, which was wrong. It has an expected failure. |
 | 500207020 | The stall above | Open |
 | 500202592 | A returning site's promise began another recovery, which waited for the administrator | As documented for a pool without sites. The simulated administrator runs no further command. |
+
+## 1,200 schedules without the steps that excused a rotation's stall
+
+These ran with `--profile recovery` after [those steps](bugs/abandoned-rotation-locks-site-out.md) were deleted. None forked or read backward. They are far from three searches of 20,000, and none ran after the last fix.
+
+| First seed | Count | Commit | Violations |
+|---|---|---|---|
+| 500900000 | 400 | 13be286e | Three stalls and one locked-out site, all after a rotation. The four seeds pass since a repeated rotation takes a new key, and the simulated site completes an interrupted one as the real site does. |
+| 500901000 | 400 | 345a319a | None |
+| 500901400 | 400 | fdc04c06 | [One crash](bugs/abandoned-best-revision-crashes-recovery.md) |

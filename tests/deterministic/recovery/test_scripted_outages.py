@@ -912,6 +912,12 @@ def test_site_repeats_a_rotation_whose_key_the_disks_list_as_used(seed):
     assert run_schedule(seed).violation is None
 
 
+def test_rollback_after_a_discontinuity_ignores_the_best_revision_that_it_has_abandoned():
+    """No round opens afterward until `pool adopt`, which the simulated administrator does not run."""
+    violation = run_schedule(500901725).violation
+    assert violation is None or str(violation).startswith("progress: no revision after round")
+
+
 @pytest.mark.parametrize("seed", [500200492, 500212461])
 def test_chain_does_not_go_backward_after_the_last_site_is_revoked(seed):
     assert run_schedule(seed).violation is None

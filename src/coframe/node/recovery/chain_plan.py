@@ -378,6 +378,8 @@ class ChainPlanner:
 
         carryover = await self._ledger.get_carryover()
         await require_current()  # Otherwise the carryover or a result can name a revision beyond ``chain``.
+        # An earlier discontinuity may have abandoned the revisions of the logged carryover.
+        is_abandoning |= carryover is not None and carryover.best_revision > target.head.number
         if carryover is None or carryover.round_number not in lost_rounds or is_abandoning:
             report = last_result and await self._records.read_message(last_result.report, RoundReport)
             carryover = RoundCarryover.from_report(report) if report else RoundCarryover()

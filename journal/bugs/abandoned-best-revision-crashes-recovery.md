@@ -1,0 +1,12 @@
+# A rollback after a discontinuity crashed the core worker
+
+**Found by:** the search of recovery schedules, in seed 500901725.
+
+**How it showed.** A discontinuity abandons revisions whose headers no site has supplied. Before another round ends, the nodes return to older disks. The recovery then raises `IndexError`.
+
+**Cause.** The logged `carryover` still names a best revision of the abandoned chain. Only the recovery that abandoned it ignored that record.
+
+**Fix.** A recovery also ignores a carryover whose best revision is beyond its head. The pool then resumes.
+The seed still ends in a stall: such a discontinuity needs `pool adopt` in a pool of several regions, as the manual says, and the simulated administrator never runs it.
+
+**Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_rollback_after_a_discontinuity_ignores_the_best_revision_that_it_has_abandoned`. It repeats that seed, whose timing any change can move.
