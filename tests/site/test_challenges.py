@@ -56,3 +56,15 @@ async def test_round_without_a_challenge_key_gets_no_commitment(pool, create_sit
     async with create_site() as site:
         with pytest.raises(DisclosureError, match="no challenge_key"):
             await site.prepare_submission(await site.wait_for_round())
+
+
+@pytest.mark.parametrize("proof_index", range(EXCHANGE_COUNT - 1))
+async def test_invalid_proof_of_an_answered_exchange_is_refused(pool, site, proof_index):
+    """With region keys the last answer contains every proof, and an invalid one is ``audit_failed``."""
+    submission, challenge = await site.load_submission(), pool.build_challenge(1, EXCHANGE_COUNT - 1)
+    submission.compute_answer(pool.build_challenge(1, EXCHANGE_COUNT - 2))
+    proofs = list(challenge.proofs)
+    proofs[proof_index] = proofs[-1]
+    with pytest.raises(DisclosureError, match=f"challenge {proof_index} is not the one"):
+        submission.compute_answer(replace(challenge, proofs=tuple(proofs)))
+    assert submission.compute_answer(challenge) == pool.slots[1].answers[-1]

@@ -73,7 +73,8 @@ class PreparedSubmission:
     def compute_answer(self, challenge: Challenge) -> Bytes:
         """Raises ``DisclosureError`` for any but the one valid challenge: two could open every share of a column.
 
-        A seed depends on the earlier answers, so a restarted site first computes those again.
+        A seed depends on the earlier answers, so a restarted site first computes those again. The proofs of answered
+        exchanges are verified too: the last answer may contain them, and an invalid one would fail the audit.
         """
         commitment, exchange_index = self.commitment.message, challenge.exchange_index
         if exchange_index >= EXCHANGE_COUNT or len(challenge.proofs) != exchange_index + 1:
@@ -82,12 +83,14 @@ class PreparedSubmission:
                 f"it, and at most {EXCHANGE_COUNT}"
             )
         self._prover = self._prover or self.contributor.create_verifying_prover(self.directory, commitment)
-        for index in range(min(len(self._answers), exchange_index), exchange_index + 1):
+        for index in range(exchange_index + 1):
             proof = bytes.fromhex(challenge.proofs[index])
             try:
                 seed = verify_challenge(self.challenge_key, commitment, self._answers[:index], proof)
             except IntegrityError as error:
                 raise DisclosureError(f"challenge {index} is not the one that the round fixes: {error}") from error
+            if index < min(len(self._answers), exchange_index):
+                continue
             answer = self._prover.answer(index, seed)
             if index == EXCHANGE_COUNT - 1 and (trailer := build_proof_trailer(self.challenge_key, challenge.proofs)):
                 answer = b"".join((answer, trailer))
