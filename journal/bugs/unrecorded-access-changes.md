@@ -9,7 +9,7 @@
 | With approvals on, one administrator could reinstate a site, which then read the earlier rounds with open deltas. | The check read only the current configuration. | The API reads every configuration that the settings have named. The regions still check only the current one, since a host reads all deltas anyway. |
 | An auditor whose `site.toml` was lost bypassed its proxy. | Only a site's join wrote a manifest. | Any join with that file copies its settings. |
 | `site apply --json` accepted a reissued reader silently. | Only the text listed it. | The field `reissued_readers` |
-| With approvals on, `pool enroll --csv` wrote the invitations and no CSV, and proposed only the first 500 members. | The first refusal ended the command. | It sends every batch, writes the outcome `proposed`, and then fails as before. |
+| With approvals on, `pool enroll --csv` wrote the invitations and no CSV, and proposed only the first 500 members. | The first refusal ended the command. | It sends every batch, writes the outcome `proposed`, and then fails as before. A first version returned normally from the step that holds the invitations' seed, which deleted the seed, so a repeated command made another proposal. |
 | The node commands asked for the root key although `--root-key` was given. | `check_pool_directory` did not get it. | It does, and stores the rotated API authority in the pool directory. |
 | A round's copy with a malformed plaintext got the status 500. | msgspec's error was not translated. | It is refused. |
 

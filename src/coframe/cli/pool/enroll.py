@@ -36,6 +36,14 @@ class Enrollment(Struct, frozen=True):
     organization: str
 
 
+class _PendingApprovalError(RefusalError):
+    """Like any error, it keeps the invitations' seed, so that a repeated command makes the same proposals."""
+
+    def __init__(self, messages: Iterable[str], enrollments: Sequence[Enrollment]) -> None:
+        super().__init__(Reason.APPROVAL_REQUIRED, "\n".join(messages))
+        self.enrollments = enrollments
+
+
 def enroll_members(
     name: str | None,
     credentials: Path,
@@ -59,15 +67,21 @@ def enroll_members(
     else:
         raise CoframeError("give either a name, with or without --public-key, or --roster")
     addresses = [parse_address(host, DEFAULT_FIRST_PORT) for host in hosts]
-    enrollments, approval_errors = run_with_log(
-        credentials,
-        lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses),
-        withdraws_keys=lambda result: is_reissue and any(item.outcome != "proposed" for item in result[0]),
-    )
-    if csv_path is not None:
-        write_csv(csv_path, Enrollment.__struct_fields__, map(astuple, enrollments))
-    if approval_errors:
-        raise RefusalError(Reason.APPROVAL_REQUIRED, "\n".join(error.message for error in approval_errors))
+
+    def write_outcomes(enrollments: Sequence[Enrollment]) -> None:
+        if csv_path is not None:
+            write_csv(csv_path, Enrollment.__struct_fields__, map(astuple, enrollments))
+
+    try:
+        enrollments = run_with_log(
+            credentials,
+            lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses),
+            withdraws_keys=lambda _: is_reissue,
+        )
+    except _PendingApprovalError as error:
+        write_outcomes(error.enrollments)
+        raise
+    write_outcomes(enrollments)
     if as_json:
         print_json(enrollments)
         return
@@ -95,11 +109,8 @@ async def _enroll_entries(
     is_reissue: bool,
     addresses: Sequence[tuple[str, int]],
     seed: bytes = b"",
-) -> tuple[list[Enrollment], list[RefusalError]]:
-    """Enroll the entries that are new. A repeated call changes nothing, so an interrupted one can be rerun.
-
-    Also return the refusal of each request that has become a proposal.
-    """
+) -> list[Enrollment]:
+    """Enroll the entries that are new. A repeated call changes nothing, so an interrupted one can be rerun."""
     existing = {member.name.casefold(): member for member in await client.list_members()}
     for entry in entries:
         if is_reissue and entry.name == client.credentials.name:
@@ -172,7 +183,9 @@ async def _enroll_entries(
     for pairs in filter(None, await client.split_members(list(moves.items()))):
         await send_change(change_members(client, "POST", "/v1/admin/organizations", dict(pairs)), dict(pairs))
     enrollments = [replace(item, outcome="proposed") if item.name in proposed_names else item for item in enrollments]
-    return enrollments, approval_errors
+    if approval_errors:
+        raise _PendingApprovalError((error.message for error in approval_errors), enrollments)
+    return enrollments
 
 
 async def put_enrollments(client: PoolClient, expected: Mapping[str, Member], pending: Sequence[Member]) -> None:
