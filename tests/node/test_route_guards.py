@@ -253,7 +253,10 @@ async def test_every_write_refuses_a_key_that_is_revoked_during_its_body(tmp_pat
 async def test_recovery_takes_the_uploads_of_a_site_that_is_revoked_during_their_bodies(tmp_path):
     """A revoked site may hold the newest revision."""
     async with start_pool_for_writes(tmp_path, is_restored=True) as (pool, writes):
-        assert await finish_writes_after(pool, writes, revoke_members) == (dict.fromkeys(writes, 200), True)
+        assert await finish_writes_after(pool, writes, revoke_members) == (
+            dict.fromkeys(writes.keys() - BODILESS_PATHS, 200),
+            True,
+        )
 
 
 async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_path):
@@ -267,7 +270,10 @@ async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_pa
 async def test_uploads_of_these_tests_succeed_with_an_unchanged_key(tmp_path, is_restored):
     async with start_pool_for_writes(tmp_path, is_restored) as (pool, writes):
         uploads = writes if is_restored else {path: writes[path] for path in (PAYLOAD_PATH, ANSWER_PATH)}
-        assert await finish_writes_after(pool, uploads, None) == (dict.fromkeys(uploads, 200), True)
+        assert await finish_writes_after(pool, uploads, None) == (
+            dict.fromkeys(uploads.keys() - BODILESS_PATHS, 200),
+            True,
+        )
 
 
 @pytest.mark.parametrize("role", list(Role))
@@ -276,7 +282,7 @@ async def test_every_route_applies_the_members_rate_limit(monkeypatch, role):
     key, clock, context = SigningKey.generate(), SimpleNamespace(now=0.0), Mock(limits=MemberLimits())
     identity = SimpleNamespace(pool_id=SigningKey.generate().public_key)
     client = SimpleNamespace(credentials=SimpleNamespace(identity=identity, key=key))
-    context.runtime.identity = identity
+    context.runtime.identity, context.suspensions.require_continuity = identity, AsyncMock()
     context.membership.authenticate_key = AsyncMock(return_value=Member("member", role, key.public_key))
     routes = [dataclasses.replace(route, roles=ANY_ROLE, handler=AsyncMock(return_value=True)) for route in ROUTES]
     monkeypatch.setattr(application, "ROUTES", routes)
