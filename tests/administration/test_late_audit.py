@@ -2,10 +2,12 @@
 
 import asyncio
 import dataclasses
+import errno
 
 import pytest
 from msgspec.structs import replace
 
+from coframe.audit.prover import Prover
 from coframe.node.runtime import open_metadata
 from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX
 from coframe.protocol.errors import Reason
@@ -21,7 +23,14 @@ pytestmark = pytest.mark.xdist_group("late_audit")
 
 
 @pytest.mark.parametrize("delta_access", ["restricted", "open"])
-def test_late_answers_remove_the_offense_and_both_replays_pass(tmp_path, delta_access):
+def test_late_answers_remove_the_offense_and_both_replays_pass(tmp_path, monkeypatch, delta_access):
+    """With open deltas, the first read of the trace for the second late answer also fails."""
+
+    def fail_first_read(prover, exchange_index: int, seed: bytes):
+        if exchange_index == 1 and read_errors:
+            raise read_errors.pop()
+        return answer_challenge(prover, exchange_index, seed)
+
     async def abandon_audit(site) -> None:
         await site.submit(await site.prepare_submission(await site.wait_for_round()))
 
@@ -41,7 +50,10 @@ def test_late_answers_remove_the_offense_and_both_replays_pass(tmp_path, delta_a
         secret = pool.run_coroutine(timely.pool.get_report_extract(1)).secret
         assert not isinstance(secret, str)
 
+        answer_challenge, read_errors = Prover.answer, [OSError(errno.EIO, "I/O error")] * (delta_access == "open")
+        monkeypatch.setattr(Prover, "answer", fail_first_read)
         entry = pool.run_coroutine(pool.sites["late"].run_round())
+        assert not read_errors
         assert (entry.round_number, entry.verdict.refusal.reason) == (1, Reason.AUDIT_TIMEOUT)
         report = pool.run_round()
         assert (report.late_audits, report.standings) == (("late",), {})

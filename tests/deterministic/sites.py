@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 from yarl import URL
 
+from coframe.audit.disclosure import DisclosureError
 from coframe.client.credentials import Credentials
 from coframe.client.http_session import transport_observer
 from coframe.client.late_audit import complete_late_audit
@@ -18,7 +19,7 @@ from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.challenges import get_challenge_keys, verify_challenge
 from coframe.protocol.encoding import hash_bytes, hash_message
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_log import WitnessLog
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
 from coframe.protocol.standings import TIMEOUT_REASONS
@@ -140,7 +141,10 @@ class SimulatedSite:
         answers: list[BlobRef] = []
 
         async def compute_late_answer(challenge: Challenge) -> bytes:
-            seed = verify_challenge(self._challenge_key, commitment, answers, bytes.fromhex(challenge.proofs[-1]))
+            try:
+                seed = verify_challenge(self._challenge_key, commitment, answers, bytes.fromhex(challenge.proofs[-1]))
+            except IntegrityError as error:
+                raise DisclosureError(str(error)) from error
             is_forged = self.behavior is Behavior.FORGER and challenge.exchange_index == EXCHANGE_COUNT - 1
             answer = bytes(ANSWER_SIZE) if is_forged else compute_answer(payload, seed)
             answers.append(describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer))

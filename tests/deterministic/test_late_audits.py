@@ -2,11 +2,15 @@
 
 import math
 from collections.abc import Awaitable, Callable
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from coframe.client.connection import BALANCED_ATTEMPT_COUNT
+from coframe.client.late_audit import complete_late_audit
 from coframe.client.transport import PoolClient
+from coframe.node.api import late_audit_routes
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
@@ -19,6 +23,7 @@ from coframe.protocol.late_audits import LATE_ANSWERS_PATH, LateAnswers, LateAud
 from coframe.protocol.members import Standing
 from coframe.protocol.rounds import Refusal, RoundReport
 from coframe.protocol.standings import ROUND_TIMEOUT_ALLOWANCE
+from tests.deterministic import sites
 from tests.deterministic.checker import Checker
 from tests.deterministic.loop import PROCESS, Process
 from tests.deterministic.nodes import SimulatedPool
@@ -179,3 +184,60 @@ def test_next_delta_makes_a_timeout_final():
             await post_answers(create_client(pool, "silent0"), reports[0])
 
     run_rounds((Behavior.SILENT, Behavior.HONEST), 2, act_as_site=answer_first_round)
+
+
+@pytest.mark.parametrize("exchange_index", range(EXCHANGE_COUNT))
+def test_host_that_sends_a_wrong_late_challenge_cannot_keep_the_charge(monkeypatch, exchange_index):
+    build_status, wrong_nodes = late_audit_routes._build_status, set()
+
+    async def build_wrong_status(context, progress) -> LateAuditStatus:
+        status, node_index = await build_status(context, progress), PROCESS.get().host
+        if REGIONS[node_index] != REGIONS[0] or len(status.proofs) != exchange_index + 1:
+            return status
+        wrong_nodes.add(node_index)
+        return replace(status, proofs=(*status.proofs[:-1], status.proofs[-1][::-1]))
+
+    async def start_at_first_node(client: PoolClient, *arguments) -> bool:
+        client.connection.node_index = 0
+        return await complete_late_audit(client, *arguments)
+
+    monkeypatch.setattr(late_audit_routes, "_build_status", build_wrong_status)
+    monkeypatch.setattr(sites, "complete_late_audit", start_at_first_node)
+    drop_answers(monkeypatch, "honest0", 0, last_round=1)
+    reports = run_rounds((Behavior.HONEST,) * 2, 3)
+    assert wrong_nodes and "honest0" in reports[0].standings and reports[-1].standings == {}
+
+
+@pytest.mark.parametrize("is_confirmation", [False, True], ids=["refusal", "confirmation"])
+def test_wrong_node_behind_a_load_balancer_does_not_end_a_late_audit(monkeypatch, is_confirmation):
+    """The site has one URL. Its first two connections reach a node that sends a wrong status."""
+
+    async def complete_through_balancer(client: PoolClient, *arguments) -> bool:
+        connection, departures = client.connection, []
+
+        async def run_operation(*operation, **options) -> LateAuditStatus:
+            status = await connection.run_operation(*operation, **options)
+            if len(departures) >= 2:
+                return status
+            return replace(status, needs_transcript=not is_confirmation, has_passed=is_confirmation)
+
+        def leave_node(node_index: int) -> None:
+            departures.append(node_index)
+            if len(departures) >= 2:
+                connection.leave_node(connection.node_index)
+
+        balanced = SimpleNamespace(
+            node_urls=("balancer",),
+            node_index=0,
+            is_balanced=True,
+            count_majority_attempts=lambda: 2 * BALANCED_ATTEMPT_COUNT,
+            run_operation=run_operation,
+            leave_node=leave_node,
+        )
+        pool = SimpleNamespace(connection=balanced, credentials=client.credentials)
+        return await complete_late_audit(pool, *arguments)
+
+    monkeypatch.setattr(sites, "complete_late_audit", complete_through_balancer)
+    drop_answers(monkeypatch, "honest0", 0, last_round=1)
+    reports = run_rounds((Behavior.HONEST,) * 2, 3)
+    assert "honest0" in reports[0].standings and reports[-1].standings == {}

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from coframe.audit.disclosure import DisclosureError
 from coframe.client.requests import Request
 from coframe.client.transport import PoolClient
 from coframe.protocol.api import Challenge
@@ -20,7 +21,8 @@ async def complete_late_audit(
 ) -> bool:
     """Return whether the audit has passed, once a majority of the nodes agrees. One host's word would not suffice.
 
-    ``compute_answer`` must verify the challenge's proofs. Raises ``RefusalError`` with ``NOT_FOUND`` if none is owed.
+    ``compute_answer`` must raise ``DisclosureError`` for an invalid proof. Raises ``RefusalError`` with ``NOT_FOUND``
+    if no audit is owed.
     """
     round_number, connection = commitment.round_number, pool.connection
     answers: list[BlobRef] = []
@@ -33,24 +35,36 @@ async def complete_late_audit(
         )
         return status
 
+    def get_node_id() -> int:
+        """Behind a load balancer the site cannot tell the nodes apart, so each visit counts as another node."""
+        return visit_count if connection.is_balanced else connection.node_index
+
     confirming_nodes: set[int] = set()
     refusing_nodes: set[int] = set()
-    visit_count = 0
-    while 2 * max(len(confirming_nodes), len(refusing_nodes)) <= len(connection.node_urls):
+    visit_count = invalid_count = 0
+    while max(len(confirming_nodes), len(refusing_nodes)) < (majority := connection.count_majority_attempts()):
         signed = pool.credentials.key.sign_message(LateAnswers(hash_message(commitment), tuple(answers)))
         status = await post_request(LATE_ANSWERS_PATH, signed)
         if len(answers) < min(len(status.proofs), EXCHANGE_COUNT):
-            answer = await compute_answer(Challenge(len(answers), ZERO_DIGEST, 0, status.proofs[: len(answers) + 1]))
-            answers.append(await asyncio.to_thread(describe_blob, BlobKind.SUBMISSION, round_number, answer))
-            transcript += answer
+            challenge = Challenge(len(answers), ZERO_DIGEST, 0, status.proofs[: len(answers) + 1])
+            try:
+                answer = await compute_answer(challenge)
+            except DisclosureError:  # One node or region may have sent a wrong challenge.
+                if (invalid_count := invalid_count + 1) >= majority:
+                    raise
+                connection.leave_node(connection.node_index)
+            else:
+                answers.append(await asyncio.to_thread(describe_blob, BlobKind.SUBMISSION, round_number, answer))
+                transcript += answer
+                invalid_count = 0
             continue
-        if len(answers) == EXCHANGE_COUNT and status.needs_transcript and connection.node_index not in refusing_nodes:
+        if len(answers) == EXCHANGE_COUNT and status.needs_transcript and get_node_id() not in refusing_nodes:
             status = await post_request(LATE_TRANSCRIPT_PATH, body=memoryview(transcript))
             if status.needs_transcript:
-                refusing_nodes.add(connection.node_index)
+                refusing_nodes.add(get_node_id())
         if status.has_passed:
-            confirming_nodes.add(connection.node_index)
+            confirming_nodes.add(get_node_id())
         connection.leave_node(connection.node_index)
-        if (visit_count := visit_count + 1) > 2 * len(connection.node_urls):
+        if (visit_count := visit_count + 1) > 2 * max(len(connection.node_urls), majority):
             await asyncio.sleep(RETRY_DELAY_S)
     return len(confirming_nodes) > len(refusing_nodes)

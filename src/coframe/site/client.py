@@ -4,6 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from coframe.audit.disclosure import DisclosureError
 from coframe.client.credentials import Credentials
 from coframe.client.late_audit import complete_late_audit
 from coframe.client.transport import PoolClient, UploadHook
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
 from coframe.protocol.api import MAX_WAIT_MS, Challenge, RoundOutcome, SubmissionStatus
@@ -51,6 +53,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
 __all__ = ["PreparedSubmission", "Round", "SiteClient", "SiteOptions"]
 
 RETRY_INTERVAL_MS = 500  # After a local I/O error, while a delta is pending.
+LATE_ANSWER_RETRY_TIMEOUT_S = 30.0  # After a local I/O error. The site does not train meanwhile.
 DEFERRED_CHECK_TIMEOUT_S = 1.0  # The next round starts the check again.
 
 logger = structlog.get_logger()
@@ -237,11 +240,19 @@ class SiteClient(PoolFollower):
         answers: list[Bytes] = []
         epoch = self.witness.get_epoch()
 
-        async def compute_answer(challenge: Challenge) -> Bytes:
+        async def read_answer(challenge: Challenge) -> Bytes:
             if challenge.exchange_index == 0:
                 self._newest_submission = await self.load_submission()
             assert self._newest_submission is not None
-            answers.append(await asyncio.to_thread(self._newest_submission.compute_answer, challenge))
+            try:
+                return await asyncio.to_thread(self._newest_submission.compute_answer, challenge)
+            except OSError:
+                self._newest_submission.release_prover()
+                raise
+
+        async def compute_answer(challenge: Challenge) -> Bytes:
+            read, policy = partial(read_answer, challenge), RetryPolicy(RETRY_INTERVAL_MS / 1000)
+            answers.append(await retry_operation(read, policy, OSError, timeout_s=LATE_ANSWER_RETRY_TIMEOUT_S))
             return answers[-1]
 
         if await self._send_late_audit(commitment, compute_answer) and len(answers) == EXCHANGE_COUNT:
