@@ -24,7 +24,7 @@ In an earlier answer they would be unsafe: a proof's bytes are not unique, so a 
 **Cost.** Each of an audit's three challenges needs one request to another region, which overlaps with the slot's write. In the simulator, with five nodes and 35 ms for each message, an answer's request took a median of 247 ms instead of 222 (108 answers each).
 A proof takes 0.30 ms and its check 0.52 ms. With three regions those figures give about 6 ms a delta for the proofs, 4.7 ms for each evaluation, and 720 bytes. It was not timed at full size. No challenge is released without a core worker in a second region.
 
-**What remains.** The holder of the root key knows all keys. A key set that 0.5.0 built has none, so an upgraded pool needs one `pool rotate-node-key`. A host still knows the gates' seed, and can drop a failing delta, which gives its site one free draw a round.
+**What remains.** The holder of the root key knows all keys. A key set that 0.5.0 built has none, so `pool upgrade` signs another, and refuses without the root key unless it is forced (`tests/administration/test_region_seeds.py`). A host still knows the gates' seed, and can drop a failing delta, which gives its site one free draw a round.
 A node whose watch skips a version of a slot, as after its restart, proves the later one. So a host that rewrites etcd can get one draw of an exchange from each node of the other regions, where it had any number offline.
 
 **Tests that relied on their seed.** The new requests shifted the simulator's random stream, and five cases failed. On other seeds they fail without this change too:

@@ -340,6 +340,14 @@ async def rotate_data_key(client: PoolClient, root_key_path: Path) -> TrustChain
         return await session.apply_change(KeySetChange())
 
 
+async def create_region_keys(client: PoolClient, root_key_path: Path) -> None:
+    """Sign a key set if the newest has no region keys, as one that 0.5.0 has built."""
+    async with open_root_session(client, root_key_path) as session:
+        stored = session.root_keys.unseal_secrets(session.chain.key_set.message.sealed_secrets)
+        if not (stored.region_keys and stored.region_keys[-1]):
+            await session.apply_change(KeySetChange())
+
+
 async def create_first_root(client: PoolClient, root_key_path: Path) -> KeyStatus:
     """Give a pool whose nodes share one key a root, and each running node its own key. The pool keeps its ID."""
     if not root_key_path.exists():

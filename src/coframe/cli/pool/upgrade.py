@@ -8,7 +8,7 @@ import click
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from coframe.admin.key_changes import create_first_root, fetch_key_status
+from coframe.admin.key_changes import create_first_root, create_region_keys, fetch_key_status
 from coframe.admin.root_key import get_root_key_path
 from coframe.cli.client import fetch_revision, run_with_client, run_with_log
 from coframe.cli.output import print_json
@@ -49,6 +49,8 @@ def upgrade_pool(
     if not (is_refused or is_dry_run):  # First, so that the shared key signs no round of the new format.
         create_root = partial(create_first_root, root_key_path=key_path)
         keys = run_with_client(credentials, fetch_key_status if opens_rounds else create_root)
+    if is_changed and opens_rounds and keys and keys.chain and keys.chain.key_set.message.region_threshold > 1:
+        _ensure_region_keys(credentials, key_path, is_forced)
     try:
         config = _store_upgrade(credentials) if is_changed else previous
     except UnavailableError as error:
@@ -73,6 +75,17 @@ def upgrade_pool(
     if not as_json:
         key_lines = [] if opens_rounds else _describe_keys(keys, key_path)
         click.echo("\n".join(_describe_result(previous, config, outdated) + key_lines))
+
+
+def _ensure_region_keys(credentials: Path, root_key_path: Path, is_forced: bool) -> None:
+    """Without region keys, each host could compute the audits' seeds alone, as in version 5."""
+    cause = f"the region keys need the root key, and {root_key_path} does not exist"
+    if root_key_path.exists():
+        run_with_client(credentials, partial(create_region_keys, root_key_path=root_key_path))
+    elif is_forced:
+        click.echo(f"Warning: {cause}. Run `coframe pool rotate-data-key` with the root key to create them.", err=True)
+    else:
+        raise CoframeError(f"the pool keeps its format version, because {cause}. Pass --root-key FILE, or --force")
 
 
 def _add_key_advice(error: UnavailableError, status: KeyStatus | None, root_key_path: Path) -> UnavailableError:

@@ -425,7 +425,7 @@ _ROUND_COMMANDS = (
         "Continue the pool under the newest format version. First stop all nodes, and start them with this release.",
         _CREDENTIALS_OPTION,
         Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only check the releases of the nodes and sites."),
-        Option(["--force", "is_forced"], is_flag=True, help="Upgrade despite a stopped node, or a site of 0.5.0."),
+        Option(["--force", "is_forced"], is_flag=True, help="Upgrade despite a stopped node, old site or no root key."),
         _ROOT_KEY_OPTION,
         JSON_OPTION,
     ),
