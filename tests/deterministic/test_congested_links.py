@@ -9,9 +9,11 @@ from types import SimpleNamespace
 import pytest
 
 from coframe.concurrency.tasks import run_until_first
+from coframe.node.detection.link_congestion import MIN_BACKLOG_S
 from coframe.node.health.link_arbiter import LinkArbiter
 from coframe.node.rounds.peers import Peers
 from coframe.storage.blobs.link_meter import LinkLoad
+from coframe.storage.blobs.messages import ProbeWrite
 from tests.deterministic.loop import VirtualLoop
 
 REGIONS = "aabbc"
@@ -32,6 +34,7 @@ class Pool:
         self.pending_bytes = PENDING_BYTES
         self.idle_nodes: set[int] = set()
         self.silent_links: set[str] = set()
+        self.slow_disk_regions = ""
         self.views = [
             SimpleNamespace(
                 has_contact=True,
@@ -70,8 +73,12 @@ class Pool:
                 self.nodes[index].detector.congestion.record_loads(0, loads, time.monotonic())
                 await asyncio.sleep(0.25)
 
+        async def send_request(node_index: int, request, _body) -> None:
+            is_queued = isinstance(request, ProbeWrite) and REGIONS[node_index] in self.slow_disk_regions
+            await asyncio.sleep(MIN_BACKLOG_S if is_queued else 1)
+
         health = SimpleNamespace(list_link_loads=lambda: self._list_loads(index, self.rates, is_shared=False))
-        blob_peers = SimpleNamespace(health=health, send_request=lambda *_: asyncio.sleep(1))
+        blob_peers = SimpleNamespace(health=health, send_request=send_request)
         arbiter = LinkArbiter(blob_peers, self.nodes[index], self.views[index])
         await run_until_first(self.nodes[index].run(), arbiter.run(), report_loads())
 
@@ -263,5 +270,29 @@ def test_bypass_ends_when_the_round_trips_fall_to_those_of_one_data_centre(run_s
         await asyncio.sleep(10)
         assert pool.list_excluded_regions() == {""}
         assert not any(node.detector.congestion.congested_links for node in pool.nodes)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(("slow_disk_regions", "expected"), [("abc", set()), ("ab", set()), ("a", {"a"}), ("b", {"b"})])
+def test_backlog_of_slow_disks_excludes_no_region_in_favor_of_another_slow_one(
+    run_scenario, slow_disk_regions, expected
+):
+    """The writes between regions a and b run at the disks' rate, and the probes from region c at the links' rates."""
+
+    async def scenario(pool):
+        pool.loaded_link, pool.rates = "ab", HEALTHY_RATES | {"ab": 2.5e6}
+        pool.slow_disk_regions = slow_disk_regions
+        assert await pool.record_exclusions(25) == expected
+
+    run_scenario(scenario)
+
+
+def test_no_region_is_excluded_in_favor_of_one_whose_link_is_congested_too(run_scenario):
+    """The link between regions b and c carries almost nothing, so nearly any rate is three times as high."""
+
+    async def scenario(pool):
+        pool.loaded_link, pool.rates = "bc", HEALTHY_RATES | {"bc": 245, "ab": 33_000, "ac": 20_000}
+        assert await pool.record_exclusions(25) == set()
 
     run_scenario(scenario)

@@ -3,22 +3,25 @@
 import asyncio
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NoReturn
 
 import structlog
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, TICK_S
-from coframe.node.detection.link_congestion import MIN_RATE_GAIN, SLOW_START_ROUND_TRIP_COUNT, Link
+from coframe.node.detection.link_congestion import MIN_BACKLOG_S, MIN_RATE_GAIN, SLOW_START_ROUND_TRIP_COUNT, Link
 from coframe.node.rounds.peers import Peers
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.blobs.messages import Ping
+from coframe.storage.blobs.messages import Ping, ProbeWrite
 from coframe.storage.blobs.peers import MIN_PEER_CHANNEL_COUNT, PeerGroup
 from coframe.storage.blobs.placement import has_distant_regions
 
 PROBE_SIZE = STRIPE_SIZE // 3
+DISK_PROBE_SIZE = 4096
+MIN_REPLACEMENT_BYTES_PER_S = PROBE_SIZE / MIN_BACKLOG_S  # On a slower link, a single chunk is a backlog.
 PROBE_REQUEST_COUNT = 2 * MIN_PEER_CHANNEL_COUNT  # For each node, concurrently.
 MIN_PROBE_S = 0.75 * FAILURE_TIMEOUT_S  # The link must stay congested for this long.
 MAX_EXTRA_PROBE_S = FAILURE_TIMEOUT_S
@@ -72,6 +75,17 @@ class LinkArbiter:
         body, started_at = memoryview(bytes(PROBE_SIZE)), time.monotonic()
         slow_start_s = SLOW_START_ROUND_TRIP_COUNT * max(map(view.get_round_trip_s, nodes), default=0)
         min_duration_s = max(MIN_PROBE_S, HEARTBEAT_INTERVAL_S + slow_start_s)
+        writable_regions: set[str] = set()
+
+        async def probe_disk(node_index: int) -> NoReturn:
+            """Bytes that wait for a disk are a backlog too, and a faster link to that disk would gain nothing."""
+            while True:
+                sent_at = time.monotonic()
+                with suppress(RefusalError):
+                    await self._peers.send_request(node_index, ProbeWrite(), body[:DISK_PROBE_SIZE])
+                    if time.monotonic() - sent_at < min_duration_s:
+                        writable_regions.add(view.get_region(node_index))
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
         async def send_probes(node_index: int) -> NoReturn:
             while True:
@@ -89,19 +103,21 @@ class LinkArbiter:
                 congested_rate = max(congested_rate, congestion.congested_links[link])
                 rates = dict.fromkeys(regions, 0)
                 for load in self._peers.health.list_link_loads():
-                    if load.node_index in nodes:
+                    if load.node_index in nodes and view.get_region(load.node_index) in writable_regions:
                         rates[view.get_region(load.node_index)] += load.bytes_per_s
                 kept_region = max(regions, key=rates.__getitem__)
-                if elapsed_s >= min_duration_s and rates[kept_region] > MIN_RATE_GAIN * congested_rate:
+                min_rate = max(MIN_RATE_GAIN * congested_rate, MIN_REPLACEMENT_BYTES_PER_S)
+                if elapsed_s >= min_duration_s and rates[kept_region] > min_rate:
                     [region] = link - {kept_region}
                     logger.warning("region_bypassed", region=region, link_bytes_per_s=congested_rate, own_rates=rates)
                     congestion.bypass_region(region, self._round_view.state.round_number, time.monotonic())
                     self._heartbeats.changes.notify()
                     return True
                 await asyncio.sleep(TICK_S)
-            logger.info("congested_link_kept", regions=sorted(link), link_bytes_per_s=congested_rate, own_rates=rates)
+            fields = {"own_rates": rates, "slow_disk_regions": sorted(set(regions) - writable_regions)}
+            logger.info("congested_link_kept", regions=sorted(link), link_bytes_per_s=congested_rate, **fields)
             return False
 
         probes = (send_probes(index) for index in nodes for _ in range(PROBE_REQUEST_COUNT))
-        is_resolved = await run_until_first(compare_rates(), *probes)
+        is_resolved = await run_until_first(compare_rates(), *map(probe_disk, nodes), *probes)
         await asyncio.sleep(HEARTBEAT_INTERVAL_S if is_resolved else RETRY_DELAY_S)
