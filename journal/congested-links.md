@@ -95,4 +95,4 @@ and `slow_disk` at 2.5 MB/s on **all** nodes for 60 s, one run each on a shared 
 | Only bytes that TCP has not delivered count (`experiments/undelivered_backlog.patch`) | c | 87 | 1.54 |
 | The same patch, without the fault | None | 14 | 0.28 |
 
-The patch neither prevented a bypass nor showed a gain, so it was left out. The larger cost is older: equally slow disks cause five times the traffic, probably because writes are abandoned and repeated.
+The patch neither prevented a bypass nor showed a gain, so it was left out. The larger cost is older: equally slow disks cause five times the traffic, probably because writes are abandoned and repeated. [A small write in the measurement](bugs/slow-disks-exclude-region.md) later ended the bypass.

@@ -280,7 +280,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [near-copies-take-site-below-minimum](near-copies-take-site-below-minimum.md) |
 | A lead, or a find in or during a fix | fixed | [one-step-sample-fails-to-score](one-step-sample-fails-to-score.md) |
 | A lead, or a find in or during a fix | fixed | [reconcile-locks-root-key](reconcile-locks-root-key.md) |
-| A lead, or a find in or during a fix | open | [slow-disks-exclude-region](slow-disks-exclude-region.md) |
+| A lead, or a find in or during a fix | fixed | [slow-disks-exclude-region](slow-disks-exclude-region.md) |
 | A lead, or a find in or during a fix | fixed | [status-exits-before-its-witness](status-exits-before-its-witness.md) |
 | A lead, or a find in or during a fix | fixed | [stream-reset-stalls-bare-majority](stream-reset-stalls-bare-majority.md) |
 | A lead, or a find in or during a fix | fixed | [survivor-keeps-stale-index](survivor-keeps-stale-index.md) |
@@ -300,3 +300,4 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |
+| third core 3 | fixed | [slow-egress-excludes-healthy-region](slow-egress-excludes-healthy-region.md) |

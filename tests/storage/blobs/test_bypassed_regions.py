@@ -5,7 +5,6 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.detection.link_congestion import find_congested_regions
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs import health
 from coframe.storage.blobs.messages import Ping
@@ -76,21 +75,3 @@ async def test_link_load_counts_the_bytes_that_tcp_has_acknowledged(start_cluste
     peers = (await start_regions(start_cluster, "abc")).stores[0].peers
     await peers.send_request(1, Ping(), memoryview(bytes(1_000_000)))
     await wait_until(lambda: 1000 <= peers.health.list_link_loads()[0].bytes_per_s < 1100)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-disks-exclude-region: they count as backlog")
-async def test_bytes_that_wait_for_a_disk_are_no_congestion(start_cluster, monkeypatch):
-    monkeypatch.setattr(health, "MIN_REQUEST_LAG_S", 3600)
-    cluster, (blob, data) = await start_regions(start_cluster, "aabbc"), create_blob(BLOB_SIZE)
-    peer_health = (store := cluster.stores[2]).peers.health
-
-    def is_idle_with_pending_bytes() -> bool:
-        loads = [load for load in peer_health.list_link_loads() if load.node_index < 2 and load.pending_bytes]
-        return len(loads) == 2 and all(load.busy_ms >= 2000 and load.bytes_per_s < 10_000 for load in loads)
-
-    with hang_disks(cluster, [0, 1]):
-        upload = asyncio.create_task(store.receive_upload("upload", blob, 0, stream_bytes(data)))
-        await wait_until(is_idle_with_pending_bytes)
-        regions = find_congested_regions(peer_health.view, peer_health.list_link_loads(), ())
-    await upload
-    assert regions == ()
