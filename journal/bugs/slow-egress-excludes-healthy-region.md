@@ -13,3 +13,5 @@ Measuring both ends was rejected on paper. The link to the checking end also car
 **Test.** `tests/deterministic/test_congested_links.py::test_no_region_is_excluded_in_favor_of_one_whose_link_is_congested_too`
 
 **Cost.** No region is bypassed in favor of a link of less than 5.6 Mbit/s.
+
+The tester's case then passed in one run of two rounds, and bypassed only region b.
