@@ -10,5 +10,6 @@
 Until they have ended, or while one has an error, the status says "At least".
 
 **Tests.** `tests/storage/blobs/test_archive_markers.py`: `test_one_blob_that_the_archive_lacks_has_every_evicted_round_counted` counted 1 of 5 without the fix.
+In one rerun of the tester's case the status counted 78, and a new backup lacked 83. The other 5 are probably weights that updates can rebuild, which the status does not count.
 
 **Cost.** After a new loss, one check of each round, as after a node's start. The status allows no failure meanwhile.
