@@ -18,6 +18,7 @@ DISPOSABLE_PREFIXES = {
     "membership_version": "only compared, and rewritten by each recovery",
     "join_version": "only compared, together with membership_version",
     "member_generations/": "only compared, and a rate limit",
+    "member_barriers/": "only compared, by a request that waits for the running workers",
     "completed_requests/": "a repeated request is still checked against the logged members and settings",
     "slots/": "the sites submit again, and an audit that a recovery interrupts is no offense",
     "late_audits/": "the site repeats its late audit after a recovery, before it sends a delta",

@@ -392,6 +392,7 @@ async def test_suspension_in_the_newest_round_is_recovered(pool):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("a", contributor_type=WrongRootContributor)
         await back_up_pool(pool)
+        await pool.wait_for_finality()  # A site that is suspended before its appointment never becomes a witness.
         await pool.run_round(1)
         await pool.wait_for_finality()
     async with restore_cluster(pool) as cluster:

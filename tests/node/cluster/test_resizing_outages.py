@@ -85,6 +85,7 @@ async def test_a_lost_delta_and_a_lost_report_do_not_block_a_removal(pool_path):
         for _ in range(3):
             await resizing.run_round()
         await cluster.stop()
+        pool.remove_kept_rounds()
         for pattern in ("submission/1/*", "record/2/*"):
             for path in list(pool_path.glob(f"node-*/data/blobs/pieces-v1/{pattern}")):
                 path.unlink()

@@ -75,8 +75,13 @@ async def test_a_founder_whose_foundings_others_keep_ending_gets_the_long_timeou
     node_set, settings = NodeSet.build_initial(ADDRESSES[:3]), SimpleNamespace(node_index=2)
     state = SimpleNamespace(directory=NodeDirectory(tmp_path), settings=settings, node_set=node_set, poll_nodes=None)
     member, long_timeouts = EtcdMember(state, None, lambda: None), asyncio.Queue()
-    process = AsyncMock(run_while_alive=AsyncMock(side_effect=UnavailableError("node 0 has left the founding")))
-    monkeypatch.setattr(member_module, "complete_founding", lambda *arguments: long_timeouts.put_nowait(arguments[-1]))
+
+    async def raise_lost_founder(completion, _monitor):
+        await completion
+        raise UnavailableError("node 0 has left the founding")
+
+    process = AsyncMock(run_while_alive=raise_lost_founder)
+    monkeypatch.setattr(member_module, "complete_founding", lambda *arguments: long_timeouts.put(arguments[-1]))
     monkeypatch.setattr(member_module, "raise_on_lost_founder", lambda *_: None)
     monkeypatch.setattr(member, "_start_log", lambda _: None)
     monkeypatch.setattr(member, "_start_etcd", lambda *_: nullcontext(process))
