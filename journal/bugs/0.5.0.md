@@ -291,6 +291,9 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [links-of-previous-node-set](links-of-previous-node-set.md) |
 | A lead, or a find in or during a fix | fixed | [repeated-plan-names-partner](repeated-plan-names-partner.md) |
 | A lead, or a find in or during a fix | fixed | [corrupt-reference-blocks-round](corrupt-reference-blocks-round.md) |
+| A lead, or a find in or during a fix | fixed | [gaps-in-round-copies](gaps-in-round-copies.md) |
+| A lead, or a find in or during a fix | fixed | [interrupted-return-loses-deltas](interrupted-return-loses-deltas.md) |
+| A lead, or a find in or during a fix | fixed | [returned-round-blocks-export](returned-round-blocks-export.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-archive-loses-weights](wrong-archive-loses-weights.md) |
 | A lead, or a find in or during a fix | fixed | [omitted-survivor-loses-deltas](omitted-survivor-loses-deltas.md) |
 | A lead, or a find in or during a fix | fixed | [superseded-member-blocks-founding](superseded-member-blocks-founding.md) |

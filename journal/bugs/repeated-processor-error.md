@@ -33,3 +33,4 @@ With `full` on 5 nodes that shared five cores, two links fell from 400 to 8 Mbit
 
 With the second node's verdict: `simulate` with 16 `small` sites and 3 nodes of one region, on three loaded cores, three alternating runs of three rounds. After the first round, the nodes' CPU time for a round rose from 4.4 to 5.1 s to 5.3 to 6.3 s,
 and `burst_s` from 1.6 to 1.9 s to 2.0 to 2.6 s. The later build also serves 16 [round copies](restore-loses-ended-rounds.md) a round, and the two costs were not separated.
+With one node of three killed and another's key revoked, a round now waits: it published once the killed node returned, 66 s after its opening, with no penalty.

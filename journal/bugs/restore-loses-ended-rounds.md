@@ -32,7 +32,7 @@ The first version also hung in about half of the runs: it looked the best revisi
 
 A round whose report has returned can still lack one site's delta. `replay --allow-lost-rounds` now also lists such a round as lost, where it needed a later `--first-round`.
 
-**Still open.** Nothing remains of a round if all sites run 0.5.0, or if the backup is older than the sites' oldest copy: 128 rounds, or fewer on a small disk. A site that never returns takes its deltas with it.
+**Still open.** Nothing remains of a round if all sites run 0.5.0, or if the backup is older than the sites' oldest copy: 128 rounds, or fewer on a small disk. By calculation, the default `max_disk_gb` leaves 1.7 GB with `full`, for about 95 rounds, and with `large` only the newest round. A site that never returns takes its deltas with it.
 No fix exists for the first and the last; the second is the price of a bounded disk.
 
 **Tests.** `tests/node/cluster/test_round_copies.py` and `tests/site/test_kept_rounds.py`. The older tests of restores delete the kept rounds first, so they still cover the placeholders.

@@ -1,9 +1,12 @@
 """The bounds on a site's kept rounds, and the wait of a site that has no copies."""
 
-from unittest.mock import AsyncMock, Mock
+import asyncio
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.round_copies import format_lost_blobs_target
 from coframe.site import kept_rounds
 from coframe.site.kept_rounds import COPY_FILE_NAME, MAX_KEPT_ROUND_COUNT, REPLICA_TIMEOUT_S, KeptRounds
 from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
@@ -44,6 +47,13 @@ async def test_site_without_copies_waits_while_the_replicas_advance(kept, monkey
     assert sum(call.args[0] for call in sleep.call_args_list) == expected_wait_s
 
 
+async def test_changed_needs_do_not_repeat_the_wait(kept, monkeypatch):
+    monkeypatch.setattr(kept_rounds.asyncio, "sleep", sleep := AsyncMock())
+    for _ in range(2):
+        await kept.supply_copies(Mock(request=AsyncMock(return_value=2)))
+    assert sum(call.args[0] for call in sleep.call_args_list) == REPLICA_TIMEOUT_S
+
+
 async def test_replica_of_later_rounds_uploads_them_after_the_earlier_ones_have_arrived(tmp_path, kept, monkeypatch):
     for round_number in (4, 5):
         (tmp_path / KEPT_ROUNDS_DIRECTORY_NAME / str(round_number) / COPY_FILE_NAME).write_bytes(b"%d" % round_number)
@@ -51,3 +61,23 @@ async def test_replica_of_later_rounds_uploads_them_after_the_earlier_ones_have_
     monkeypatch.setattr(kept_rounds, "_upload_content", upload := AsyncMock())
     await kept.supply_copies(Mock(request=AsyncMock(side_effect=[2, 2, 3, 4, 5, None])))
     assert [call.args[2] for call in upload.call_args_list] == [b"4", b"5"]
+
+
+async def test_interrupted_return_continues_behind_the_later_intact_rounds(kept, monkeypatch):
+    blobs = [describe_blob(BlobKind.SUBMISSION, number, bytes(100)) for number in (ROUND_COUNT - 1, ROUND_COUNT)]
+    lost_blobs = {format_lost_blobs_target(blob.round_number): [blob] for blob in blobs}
+    pool = MagicMock(request=AsyncMock(side_effect=lambda _, target, __: lost_blobs.get(target, [])))
+    pool.__aenter__.return_value, pool.connection.is_uploading = pool, False
+    monkeypatch.setattr(kept_rounds, "PoolClient", Mock(return_value=pool))
+
+    async def run_site(upload: AsyncMock) -> None:
+        monkeypatch.setattr(kept_rounds, "_upload_content", upload)
+        changes = Mock(wait_until=AsyncMock(side_effect=[True, asyncio.CancelledError]))
+        with pytest.raises(asyncio.CancelledError):
+            await kept.return_lost_blobs(pool, Mock(changes=changes, get_epoch=lambda: "epoch"))
+
+    await run_site(AsyncMock(side_effect=asyncio.CancelledError))
+    for round_number in range(ROUND_COUNT + 1, ROUND_COUNT + 4):
+        kept.keep_answer(round_number, 0, bytes(100))
+    await run_site(upload := AsyncMock())
+    assert [call.args[1].rpartition("/")[0] for call in upload.call_args_list] == list(lost_blobs)

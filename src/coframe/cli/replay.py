@@ -69,7 +69,7 @@ def replay_history(
 
     async def replay_offline() -> None:
         with show_progress("Replaying rounds") as on_progress:
-            summary = await replay_bundle(directory, thread_count, on_progress)
+            summary = await replay_bundle(directory, thread_count, on_progress, allows_lost_rounds)
         checked = await expectations.check_replay(None, Bundle(directory).history, summary)
         _print_summary(record_cosignatures(summary, checked), as_json)
 

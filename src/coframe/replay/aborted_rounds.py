@@ -1,9 +1,11 @@
 """Rechecks the verdicts that a round had before its abort. The abort may follow the loss of any of its blobs."""
 
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import IntegrityError, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundReport
+from coframe.replay.bundle import MISSING_INPUT_REASONS
+from coframe.replay.history_checks import is_blob_missing
 from coframe.replay.pool_history import list_decided_submissions, list_verdict_inputs
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.round_replay import recompute_verdicts
@@ -13,8 +15,7 @@ async def _is_blob_readable(recomputer: Recomputer, blob: BlobRef) -> bool:
     try:
         await recomputer.read_blob(blob)
     except (IntegrityError, RefusalError) as error:
-        is_refused = isinstance(error, RefusalError) and error.reason in (Reason.NOT_FOUND, Reason.FORBIDDEN)
-        if not (is_refused or isinstance(error.__cause__, FileNotFoundError)):
+        if not any(is_blob_missing(error, reason) for reason in MISSING_INPUT_REASONS):
             raise
         return False
     return True

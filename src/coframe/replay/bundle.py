@@ -13,7 +13,7 @@ from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import map_concurrently
 from coframe.formats.base_weights import list_converted_weights
 from coframe.formats.growth import find_revision_model
-from coframe.protocol.blobs import BlobRef, verify_blob
+from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, HashedMessage, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
@@ -40,6 +40,7 @@ from coframe.storage.files import (
 MANIFEST_NAME = "manifest.json"
 BLOB_DIRECTORY_NAME = "blobs"
 DOWNLOAD_CONCURRENCY = 8
+MISSING_INPUT_REASONS = (Reason.NOT_FOUND, Reason.FORBIDDEN)
 MAX_MANIFEST_SIZE = 512 << 20  # About 350,000 rounds: 10 years of the default schedule.
 # A round's directory, and in it a blob, a partial download or a temporary file of an atomic write.
 _BLOB_PATH_PATTERN = re.compile(r"\d{6,}(/\.?[0-9a-f]{64}((\.[0-9a-f]+)?\.(partial|tmp))?)?")
@@ -96,7 +97,10 @@ async def _download_file(client: PoolClient, blob: BlobRef, path: Path) -> None:
     except RefusalError as error:
         if error.reason != Reason.NOT_FOUND or not blob.round_number:
             raise
-        advice = f"if retention has deleted round {blob.round_number}, pass a later --first-round"
+        advice = (
+            f"if retention has deleted round {blob.round_number}, pass a later --first-round, and if a restore has "
+            "lost its deltas, --allow-lost-rounds"
+        )
         raise RefusalError(error.reason, f"{error.message}; {advice}") from error
 
 
@@ -119,10 +123,12 @@ async def export_bundle(
     on_progress: ProgressCallback | None = None,
     first_round: int = 1,
     last_round: int | None = None,
+    allows_lost_rounds: bool = False,
 ) -> PoolHistory:
     """Write an owner-only bundle to ``directory``, or resume an interrupted export. The manifest is written last.
 
-    A blob with an intact copy under ``link_directories`` is hard-linked instead of downloaded.
+    A blob with an intact copy under ``link_directories`` is hard-linked instead of downloaded. With
+    ``allows_lost_rounds``, the bundle omits the payloads and answers that the pool lacks.
     """
     if has_unrelated_files(directory):
         raise CoframeError(f"{directory} is not empty; choose a new directory for the bundle")
@@ -144,13 +150,17 @@ async def export_bundle(
             if not await asyncio.to_thread(_reuse_local_copy, blob, path, link_sources.get(blob.digest, [])):
                 await _download_file(client, blob, path)
 
-    async def save_optional_blob(blob: BlobRef) -> None:
+    async def save_optional_blob(blob: BlobRef, reasons: Sequence[Reason] = MISSING_INPUT_REASONS) -> None:
         try:
             await save_blob(blob)
         except RefusalError as error:
-            if error.reason not in (Reason.NOT_FOUND, Reason.FORBIDDEN):
+            if error.reason not in reasons:
                 raise
             saved_paths.remove(get_blob_path(directory, blob))
+
+    async def save_replayed_blob(blob: BlobRef) -> None:
+        is_optional = allows_lost_rounds and blob.kind == BlobKind.SUBMISSION
+        await save_optional_blob(blob, [Reason.NOT_FOUND] * is_optional)
 
     async def save_message(blob: BlobRef, message_type: type[T]) -> T:
         await save_blob(blob)
@@ -168,7 +178,7 @@ async def export_bundle(
                 blobs += await _list_indirect_blobs(
                     report.record, history, partial(save_message, message_type=PoolConfig)
                 )
-            await map_concurrently(save_blob, blobs, DOWNLOAD_CONCURRENCY)
+            await map_concurrently(save_replayed_blob, blobs, DOWNLOAD_CONCURRENCY)
         if on_progress is not None:
             on_progress(index + 1, len(history.results))
 
@@ -216,7 +226,7 @@ def _map_verified_file(path: Path, blob: BlobRef) -> Bytes:
             data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if size else b"")
         verify_blob(blob, data)
     except FileNotFoundError as error:
-        raise IntegrityError(f"{path} is missing") from error
+        raise IntegrityError(f"{path} is missing") from RefusalError(Reason.NOT_FOUND, str(error))
     except IntegrityError as error:
         raise IntegrityError(f"{path} is {'truncated' if size < blob.size else 'modified'}: {error}") from error
     return data

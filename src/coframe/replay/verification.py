@@ -74,25 +74,48 @@ class ReplaySummary(Message, frozen=True):
         return self.first_round + self.round_count - 1
 
 
+class _DeltaChecker:
+    """Recomputes all deltas of each round. With ``allows_lost_rounds``, a round that lacks a blob counts as lost."""
+
+    def __init__(self, round_count: int, allows_lost_rounds: bool) -> None:
+        self._round_count, self._allows_lost_rounds = round_count, allows_lost_rounds
+        self._incomplete_rounds: list[int] = []
+
+    async def check_round(self, recomputer: Recomputer, report: RoundReport) -> None:
+        try:
+            await recompute_all_deltas(self._round_count, recomputer, report)
+        except (IntegrityError, RefusalError) as error:
+            if not (self._allows_lost_rounds and is_blob_missing(error)):
+                raise
+            self._incomplete_rounds.append(report.record.round_number)
+
+    def add_lost_rounds(self, summary: ReplaySummary) -> ReplaySummary:
+        return replace(summary, lost_rounds=tuple(sorted((*summary.lost_rounds, *self._incomplete_rounds))))
+
+
 async def replay_bundle(
-    directory: Path, thread_count: int | None = None, on_progress: ProgressCallback | None = None
+    directory: Path,
+    thread_count: int | None = None,
+    on_progress: ProgressCallback | None = None,
+    allows_lost_rounds: bool = False,
 ) -> ReplaySummary:
     """Recheck a bundle offline. Raises ``IntegrityError`` with the first difference."""
     bundle = Bundle(directory)
     expected_blobs: set[BlobRef] = set()
+    checker = _DeltaChecker(len(bundle.results), allows_lost_rounds)
 
     async def read_blob(blob: BlobRef) -> Bytes:
         expected_blobs.add(blob)
         return await asyncio.to_thread(bundle.read_blob, blob)
 
     async def check_round(recomputer: Recomputer, report: RoundReport) -> None:
-        await recompute_all_deltas(len(bundle.results), recomputer, report)
+        await checker.check_round(recomputer, report)
         expected_blobs.update(list_replayed_blobs(report))
 
     with Recomputer(read_blob, thread_count, BundleSource(os.fsencode(directory))) as recomputer:
         summary = await replay_history(recomputer, bundle.history, on_progress, check_round)
     bundle.check_no_other_blobs(expected_blobs)
-    return summary
+    return checker.add_lost_rounds(summary)
 
 
 def create_pool_recomputer(
@@ -126,15 +149,7 @@ async def replay_live_history(
 
     With ``allows_lost_rounds``, a round of which the pool lacks a blob counts as lost.
     """
-    incomplete_rounds = []
-
-    async def check_round(recomputer: Recomputer, report: RoundReport) -> None:
-        try:
-            await recompute_all_deltas(len(history.results), recomputer, report)
-        except (IntegrityError, RefusalError) as error:
-            if not (allows_lost_rounds and is_blob_missing(error)):
-                raise
-            incomplete_rounds.append(report.record.round_number)
+    checker = _DeltaChecker(len(history.results), allows_lost_rounds)
 
     async def fetch_report(round_number: int) -> RoundReport | None:
         results = await client.list_results(round_number, 1)
@@ -146,8 +161,8 @@ async def replay_live_history(
     if previous is not None:
         with locate_errors(f"the rounds before round {history.first_round}"):
             await authority.load_state(previous, fetch_report)
-    summary = await _replay_rounds(recomputer, history, authority, on_progress, check_round, previous)
-    return replace(summary, lost_rounds=tuple(sorted((*summary.lost_rounds, *incomplete_rounds))))
+    summary = await _replay_rounds(recomputer, history, authority, on_progress, checker.check_round, previous)
+    return checker.add_lost_rounds(summary)
 
 
 async def replay_history(

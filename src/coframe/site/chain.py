@@ -21,6 +21,7 @@ from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord, RoundRes
 from coframe.protocol.signatures import Signed
 from coframe.site.abandonment import abandon_rounds, describe_abandonment
 from coframe.site.evidence import Evidence, ForkError, Violation, save_evidence
+from coframe.site.kept_rounds import KeptRounds
 from coframe.site.state import AppliedDiscontinuity, SiteStore
 from coframe.site.update_chain import MAX_UPDATE_COUNT
 
@@ -103,6 +104,8 @@ class ChainFollower:
         pending = [signed.message for signed in self._witness.log.get_discontinuities() if signed.message not in known]
         for discontinuity in pending:
             await self._abandon_rounds(discontinuity)
+            # That round may have been open, so the nodes refuse its copy of the earlier era. The site fetches another.
+            await asyncio.to_thread(KeptRounds(self._store.work_directory).remove_copies, discontinuity.round_number)
             applied = AppliedDiscontinuity(discontinuity, await self._rewind_head(discontinuity.revision))
             await self.save_head(discontinuities=(*(self._store.state.discontinuities or ()), applied))
             logger.warning("the pool has a discontinuity", cause=describe_abandonment(applied))

@@ -85,12 +85,12 @@ class PoolFollower:
         self.store = SiteStore(directory)
         self.pool = PoolClient(credentials, options.client)
         log_file = LogFile(directory, Role.SITE, self.store.state.has_had_log)
-        self.witness = Witness(self.pool, log_file, partial(supply_recovery_data, self.store))
+        self.kept_rounds = KeptRounds(self.store.work_directory)
+        self.witness = Witness(self.pool, log_file, partial(supply_recovery_data, self.store, self.kept_rounds))
         self.witness.on_conflict = self._save_log_conflict
         self.witness.list_credentials = partial(list_credentials, directory)
         self.chain = ChainFollower(self.pool, self.store, self.witness)
         self.weights = WeightsFile(self.store.work_directory)
-        self.kept_rounds = KeptRounds(self.store.work_directory)
         self._cache = options.cache
         self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
         self._returned_record: RoundRecord | None = None  # The newest that ``wait_for_round`` has returned or skipped.

@@ -7,7 +7,9 @@ file is fsynced, since the nodes verify all of them, and an I/O error here never
 import asyncio
 import os
 import shutil
+import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import structlog
@@ -32,10 +34,11 @@ from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 
 MAX_KEPT_ROUND_COUNT = 128  # 32 hours of default rounds, so a daily backup is within reach.
-MAX_FETCHED_COUNT = 4  # Copies at one round's end, since the disk limit is applied only before the next round.
+MAX_FETCHED_COUNT = 4  # Updates at one round's end, since the disk limit is applied only before the next round.
 SPARE_DISK_SHARE = 0.25  # Of what max_disk_gb leaves beside a round's files.
 COPY_FILE_NAME = "copy.bin"
 EPOCH_FILE_NAME = "epoch.json"  # The epoch in which the pool had every blob that this site keeps.
+RECOVERY_ROUND_FILE_NAME = "recovery-round"  # The newest kept round at the first recovery since that epoch.
 INTACT_ROUND_COUNT = 2  # Old disks lack the newest rounds, so this many intact ones in a row end the search.
 REQUEST_TIMEOUT_S = 10.0
 REPLICA_TIMEOUT_S = 30.0  # A site stops waiting for the other sites' copies once none has arrived for this long.
@@ -62,9 +65,27 @@ async def _fetch_missing_round(pool: PoolClient) -> int:
         return 0
 
 
+async def _fetch_sealed_rounds(
+    pool: PoolClient, numbers: range, max_update_count: int
+) -> list[tuple[int, SealedRound]]:
+    """Return the newest rounds of ``numbers``, oldest first, with at most ``max_update_count`` updates.
+
+    Skipped rounds do not count: any number of them can end while no site runs, and a recovery stops at a gap.
+    """
+    reply_type: type[SealedRound] = SealedRound | None  # type: ignore[assignment]
+    rounds, update_count = list[tuple[int, SealedRound]](), 0
+    for number in reversed(numbers):
+        if (sealed := await pool.request("GET", format_copy_target(number), reply_type)) is not None:
+            if (update_count := update_count + (sealed.update is not None)) > max_update_count:
+                break
+            rounds.append((number, sealed))
+    return rounds[::-1]
+
+
 class KeptRounds:
     def __init__(self, work_directory: Path) -> None:
         self._directory = work_directory / KEPT_ROUNDS_DIRECTORY_NAME
+        self._timed_out_round, self._timed_out_at = 0, 0.0  # Of the last wait for the other sites' copies.
 
     def _list_rounds(self) -> list[int]:
         return sorted(int(path.name) for path in self._directory.glob("*") if path.name.isdecimal())
@@ -115,6 +136,12 @@ class KeptRounds:
             if number >= first_round:
                 shutil.rmtree(self._get_path(number), ignore_errors=True)
 
+    def remove_copies(self, first_round: int) -> None:
+        for number in self._list_copies():
+            if number >= first_round:
+                with suppress(OSError):
+                    self._get_path(number, COPY_FILE_NAME).unlink()
+
     def remove_oldest_rounds(self, round_number: int, round_size: int, max_disk_bytes: int | None) -> None:
         """Leave room for the files of round ``round_number``, within ``max_disk_bytes`` and on the file system."""
         reserved_size = ROUND_SIZE_FACTOR * round_size
@@ -133,14 +160,14 @@ class KeptRounds:
     async def fetch_copies(self, client: PoolClient, ended_round_number: int) -> None:
         """Download the round's copy, and those of the rounds that the site has just missed."""
         try:
-            newest = max(await asyncio.to_thread(self._list_copies), default=ended_round_number - 1)
+            newest = max(await asyncio.to_thread(self._list_copies), default=0)
+            has_room = any(number < ended_round_number for number in await asyncio.to_thread(self._list_rounds))
             async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
                 pool.connection.set_node_urls(client.connection.node_urls)
-                for number in range(max(newest, ended_round_number - MAX_FETCHED_COUNT) + 1, ended_round_number + 1):
-                    reply_type: type[SealedRound] = SealedRound | None  # type: ignore[assignment]
-                    if (sealed := await pool.request("GET", format_copy_target(number), reply_type)) is not None:
-                        update = await pool.download_blob(sealed.update) if sealed.update else b""
-                        await asyncio.to_thread(self._write_file, number, COPY_FILE_NAME, encode_copy(sealed, update))
+                numbers = range(max(newest, ended_round_number - MAX_KEPT_ROUND_COUNT) + 1, ended_round_number + 1)
+                for number, sealed in await _fetch_sealed_rounds(pool, numbers, MAX_FETCHED_COUNT if has_room else 1):
+                    update = await pool.download_blob(sealed.update) if sealed.update else b""
+                    await asyncio.to_thread(self._write_file, number, COPY_FILE_NAME, encode_copy(sealed, update))
         except (CoframeError, OSError) as error:  # The next round's end repeats it. Nodes of 0.5.0 have no copies.
             logger.debug("the copy of an ended round is not stored", cause=str(error))
 
@@ -155,7 +182,10 @@ class KeptRounds:
                 known_number, waited_s = number, 0.0
                 if await self._upload_copy(pool, number):
                     continue
+            if number == self._timed_out_round and time.monotonic() - self._timed_out_at < REPLICA_TIMEOUT_S:
+                return  # The supplied weights have changed ``needs``, which repeats this call.
             if waited_s >= REPLICA_TIMEOUT_S:
+                self._timed_out_round, self._timed_out_at = number, time.monotonic()
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
             waited_s += POLL_INTERVAL_S
@@ -183,10 +213,10 @@ class KeptRounds:
         with suppress(OSError):
             checked_epoch = await asyncio.to_thread(path.read_bytes)
 
-        async def upload_blobs() -> None:
+        async def upload_blobs(recovery_round: int) -> None:
             async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
                 pool.connection.set_node_urls(client.connection.node_urls)
-                for blob in await self._list_lost_blobs(pool):
+                for blob in await self._list_lost_blobs(pool, recovery_round):
                     while client.connection.is_uploading:
                         await asyncio.sleep(POLL_INTERVAL_S)
                     if (content := await asyncio.to_thread(self._read_blob, blob)) is not None:
@@ -200,14 +230,28 @@ class KeptRounds:
                 lambda: witness.get_epoch() is not None and encode_message(witness.get_epoch()) != checked_epoch  # noqa: B023
             )
             epoch = encode_message(witness.get_epoch())
-            if await asyncio.to_thread(self._list_rounds):
-                await retry_operation(upload_blobs, RETRY_POLICY, (CoframeError, OSError))
+            if rounds := await asyncio.to_thread(self._list_rounds):
+                recovery_round = await asyncio.to_thread(self._record_recovery_round, rounds[-1])
+                await retry_operation(partial(upload_blobs, recovery_round), RETRY_POLICY, (CoframeError, OSError))
             checked_epoch = epoch
             with suppress(OSError):
+                await asyncio.to_thread(path.with_name(RECOVERY_ROUND_FILE_NAME).unlink, missing_ok=True)
                 await asyncio.to_thread(path.write_bytes, epoch)
 
-    async def _list_lost_blobs(self, pool: PoolClient) -> list[BlobRef]:
-        """Return the oldest first, so that an interrupted upload leaves the newest rounds incomplete."""
+    def _record_recovery_round(self, newest_round: int) -> int:
+        """Return the round that an interrupted search has recorded, or else ``newest_round``."""
+        path = self._directory / RECOVERY_ROUND_FILE_NAME
+        with suppress(OSError, ValueError):
+            return int(path.read_bytes())
+        with suppress(OSError):
+            path.write_bytes(b"%d" % newest_round)
+        return newest_round
+
+    async def _list_lost_blobs(self, pool: PoolClient, recovery_round: int) -> list[BlobRef]:
+        """Return the oldest first, so that an interrupted upload leaves the newest rounds incomplete.
+
+        An intact round from ``recovery_round`` on may have ended after the recovery, so it does not end the search.
+        """
         reply_type: type[list[BlobRef]] = list[BlobRef] | None  # type: ignore[assignment]
         lost_blobs, intact_count = list[BlobRef](), 0
         for number in reversed(await asyncio.to_thread(self._list_rounds)):
@@ -218,7 +262,7 @@ class KeptRounds:
                     raise
                 continue
             if blobs is not None:
-                lost_blobs[:0], intact_count = blobs, 0 if blobs else intact_count + 1
+                lost_blobs[:0], intact_count = blobs, 0 if blobs else intact_count + (number < recovery_round)
             if intact_count == INTACT_ROUND_COUNT:
                 break
         return lost_blobs

@@ -23,7 +23,7 @@ from coframe.site.work_directory import (
 )
 
 
-async def supply_recovery_data(store: SiteStore, pool: PoolClient, needs: RecoveryNeeds) -> None:
+async def supply_recovery_data(store: SiteStore, kept: KeptRounds, pool: PoolClient, needs: RecoveryNeeds) -> None:
     if needs.first_revision is not None:
         revisions = await asyncio.to_thread(_read_revisions, store, pool, needs.first_revision)
         for start in range(0, len(revisions), MAX_PAGE_SIZE):
@@ -32,7 +32,7 @@ async def supply_recovery_data(store: SiteStore, pool: PoolClient, needs: Recove
     for name in (WEIGHTS_FILE_NAME, UNCONVERTED_WEIGHTS_FILE_NAME, BEST_WEIGHTS_FILE_NAME):
         if digests:
             digests -= {await _send_weights(pool, store.work_directory / name, digests)}
-    await KeptRounds(store.work_directory).supply_copies(pool)
+    await kept.supply_copies(pool)
 
 
 def _read_revisions(store: SiteStore, pool: PoolClient, first_number: int) -> list[Signed[Revision]]:

@@ -1,6 +1,9 @@
 """The sites return the ended rounds that a backup or old disks lack."""
 
+import asyncio
+import json
 import shutil
+from functools import partial
 
 import pytest
 
@@ -9,11 +12,12 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.round_copies import format_lost_blobs_target
 from coframe.replay.verification import replay_pool
-from coframe.site.kept_rounds import COPY_FILE_NAME
+from coframe.site.kept_rounds import COPY_FILE_NAME, MAX_FETCHED_COUNT
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, KEPT_ROUNDS_DIRECTORY_NAME
 from tests.node.cluster.test_old_disks import take_snapshot
 from tests.node.cluster.test_recovery import A, B
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster
+from tests.support.commands import invoke_command
 from tests.support.pool import PoolFixture
 from tests.support.submissions import expect_refusal
 from tests.support.waiting import wait_until
@@ -115,6 +119,69 @@ async def test_damaged_copy_and_missing_delta_cost_only_their_rounds(pool_path):
             with pytest.raises(IntegrityError, match="round 2"):
                 await replay_pool(pool.administrator, 1)
             assert (await replay_pool(pool.administrator, 1, allows_lost_rounds=True)).lost_rounds == (2,)
+            with expect_refusal(Reason.NOT_FOUND):
+                await pool.run_command("export", directory := pool_path.parent / "bundle")
+            await pool.run_command("export", directory, "--allow-lost-rounds")
+    run_replay = partial(asyncio.to_thread, invoke_command, "replay", directory, "--json")
+    with pytest.raises(IntegrityError, match=r"round 2.* is missing"):
+        await run_replay()
+    assert json.loads(await run_replay("--allow-lost-rounds"))["lost_rounds"] == [2]
+
+
+async def test_rounds_that_end_while_no_site_runs_leave_no_gap(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            for number in range(1, last_round := MAX_FETCHED_COUNT + 2):
+                await pool.open_round()
+                await pool.run_command("abort")
+                await pool.wait_for_outcome(pool.administrator, number)
+            await pool.open_round()
+            await run_copied_round(pool, last_round)
+            results = await list_results(pool)
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "a")).lost_round_count == 0
+            assert await list_results(pool) == results
+
+
+async def test_backup_from_before_a_discontinuity_gets_the_later_rounds(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "b")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_copied_round(pool, 1)
+        pool.disconnect_witnesses()
+        async with LocalCluster(pool_path):
+            await pool.run_command("reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
+            await recover_pool(pool, "ab")
+            await run_copied_round(pool, 2)
+            results = await list_results(pool)
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "ab")).lost_round_count == 0
+            assert await list_results(pool) == results
+
+
+async def test_round_that_a_restore_has_lost_before_its_end_leaves_no_gap_for_the_next_restore(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_copied_round(pool, 1)
+            await pool.run_command("grow-model", "--set", "model.hidden_width=192")
+            await pool.open_round()  # Its converted weights are in no copy, so it cannot continue.
+            await pool.wait_for_finality()
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "a")).lost_round_count == 1
+            await run_copied_round(pool, 3)
+            results = await list_results(pool)
+        shutil.rmtree(pool_path.parent / "restored")
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "a")).lost_round_count == 0
+            assert await list_results(pool) == results
+            await wait_for_deltas(pool, 3, "a")
+            await pool.run_round(4)
+            assert (await replay_pool(pool.administrator, 1)).lost_rounds == (2,)
 
 
 async def test_round_that_only_an_absent_node_has_replays_after_trust_disk(pool_path):

@@ -12,10 +12,20 @@ from coframe.protocol.encoding import hash_message
 from coframe.replay.bundle import export_bundle
 
 
-def export_history(directory: Path, credentials: Path, first_round: int, last_round: int | None, as_json: bool) -> None:
+def export_history(
+    directory: Path,
+    credentials: Path,
+    first_round: int,
+    last_round: int | None,
+    allows_lost_rounds: bool,
+    as_json: bool,
+) -> None:
     with show_progress("Exporting rounds") as on_progress:
         history = run_with_client(
-            credentials, lambda client: export_bundle(client, directory, (), on_progress, first_round, last_round)
+            credentials,
+            lambda client: export_bundle(
+                client, directory, (), on_progress, first_round, last_round, allows_lost_rounds
+            ),
         )
     head_hash = hash_message(history.revisions[-1].message)
     if as_json:

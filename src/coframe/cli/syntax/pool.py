@@ -487,6 +487,9 @@ _OVERSIGHT_COMMANDS = (
         _CREDENTIALS_OPTION,
         Option(["--first-round"], type=POSITIVE_COUNT, default=1),
         Option(["--last-round"], type=POSITIVE_COUNT, show_default="the newest"),
+        Option(
+            ["--allow-lost-rounds", "allows_lost_rounds"], is_flag=True, help="Omit the deltas that the pool lacks."
+        ),
         JSON_OPTION,
     ),
 )

@@ -60,7 +60,7 @@ class ApiContext:
     transcript_uploads: UploadPermits = field(default_factory=UploadPermits)
     log_updates: TaskCache[Hashable, bytes] = field(default_factory=lambda: TaskCache(4))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
-    sealed_rounds: TaskCache[tuple[int, int], SealedRound | None] = field(default_factory=lambda: TaskCache(1))
+    sealed_rounds: TaskCache[tuple[int, ...], SealedRound | None] = field(default_factory=lambda: TaskCache(1))
     open_secrets: TaskCache[int, RoundSecret] = field(default_factory=lambda: TaskCache(2))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
 

@@ -32,20 +32,23 @@ MAX_UPDATE_BYTES_PER_WEIGHT = 8  # Above the worst case of every codec.
 
 
 async def get_copy(call: Call, _: Member) -> SealedRound | None:
-    """Return None for a lost round."""
+    """Return None for a lost round that has published a revision, since no copy can rebuild its weights."""
     context, round_number, state = call.context, call.get_count("round_number"), await get_state_after_round(call)
     await authorize_secret(context, round_number)  # A round whose end is not final may end again, with another report.
 
     async def build_copy() -> SealedRound | None:
         ended = await context.records.get_ended_round(state, round_number)
         if ended.result.skip is not None and ended.result.skip.reason is Reason.ROUND_LOST:
-            return None
+            head = await context.ledger.get_revision(ended.result.head_revision)
+            if head.round_number == round_number:
+                return None
         signed = await context.signatures.get_signed(ended.result)
         return await seal_round(context.runtime, context.ledger, context.records, signed, ended.report)
 
     if round_number < state.ended_round_number:
         await context.records.older_round_work.wait_for_turn()
-    return await context.sealed_rounds.get_result((round_number, context.runtime.keys.data_key.version), build_copy)
+    key = round_number, context.runtime.keys.data_key.version, context.ledger.log.state.mode.epoch.era
+    return await context.sealed_rounds.get_result(key, build_copy)
 
 
 async def get_missing_round(call: Call, member: Member) -> int | None:
