@@ -48,3 +48,8 @@ No size failed on 8 cores, and none above 4,000 was run. Neither was a round of 
 - After an outage of all nodes, a site can take 8 s to notice that another node than its own is ready.
 - A worker keeps up to three more anonymous connections for each member, of roughly 40 kB each.
 - A simulated site has its own five or six connections, and scores 16 transitions for its error report. Figures from before this change omit that load.
+
+## A round of 4,000 sites
+
+**The question,** written before the run. Does a round of 4,000 sites that poll as daemons do publish and replay with a node killed at its peak, and does any honest site get an offense? On one machine, those sites' own event loops lagged by up to 15 s,
+so a timeout there says nothing about the nodes. It is also the first large run with [round copies](../docs/formats/round-copies.md), owed answers and the regions' keys.
