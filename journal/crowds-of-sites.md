@@ -40,7 +40,7 @@ All nodes are killed and restarted. The three nodes and all sites share one virt
 | New | 4,000 | 3 | | 146 | 0 of 5 |
 
 The first time counts from the supervisor's first log line, and about 5 s of it pass before a worker listens. `pool status` took up to 29 s during a recovery. With 4,000 sites the machine was the limit: the sites' own event loops lagged by up to 15 s.
-No size failed on 8 cores, and none above 4,000 was run. Neither was a round of thousands of such sites.
+No size failed on 8 cores, and none above 4,000 was run.
 
 ## The cost
 
@@ -53,3 +53,17 @@ No size failed on 8 cores, and none above 4,000 was run. Neither was a round of 
 
 **The question,** written before the run. Does a round of 4,000 sites that poll as daemons do publish and replay with a node killed at its peak, and does any honest site get an offense? On one machine, those sites' own event loops lagged by up to 15 s,
 so a timeout there says nothing about the nodes. It is also the first large run with [round copies](../docs/formats/round-copies.md), owed answers and the regions' keys.
+
+**Method.** One run of `benchmarks/workloads/scale/node-loss-4000.toml` on 56e1ecb4: three nodes of 8 cores with the default workers, and eight client machines of 8 cores. The `small` model's sites arrive within 100 s. Node 0, which led etcd and checked, was killed 43 s into round 2, and stayed down.
+One node lost 27% of its cores to other tenants when we looked, and one client machine 66%.
+
+| | Accepted | `round_s` | `overhead_s` | `ack_p99_s` |
+|---|---|---|---|---|
+| Round 1, healthy | 4,000 | 273 | 91 | 17 |
+| Round 2, a node killed | 3,998 | 327 | 28 | 132 |
+
+Both rounds published, and the live replay matched. **Two honest sites lost their delta to `audit_timeout`,** so the checker reported two violations. About 1 MB of each one's last answer had arrived after 60 s. We did not establish whether the nodes or their own machines were too slow.
+Both answered late within 40 s of the round's end, and both remaining nodes passed those audits. That removes the offense in the next round, which we did not run.
+
+The nodes' API workers were the limit: each of a node's three used 80% to 90% of a core. No client-side figure separates their polls from their uploads.
+With several client machines, another shard's copy of `admin/` founded the pool, so shard 0 needed `pool reconcile --no-other-copies`.
