@@ -177,8 +177,8 @@ def run_round_with_slow_stripes(world: World, read_chunks):
     open_reply = SimulatedControlClient.open_reply
 
     @asynccontextmanager
-    async def open_slow_reply(client, node_index, path, message=None):
-        async with open_reply(client, node_index, path, message) as response:
+    async def open_slow_reply(client, node_index, path, *arguments, **options):
+        async with open_reply(client, node_index, path, *arguments, **options) as response:
             if path.startswith(SUM_STRIPE_PATH):
                 data = await response.read()
                 response.content.iter_chunks = lambda: read_chunks(data)

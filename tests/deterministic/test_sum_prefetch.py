@@ -39,11 +39,11 @@ def run_with_slow_stripes(monkeypatch, world: World, behavior: Behavior = Behavi
     world.answer_upload_s = 1.0
 
     @asynccontextmanager
-    async def open_slow_reply(client, node_index, path, message=None):
+    async def open_slow_reply(client, node_index, path, *arguments, **options):
         if "stripe" in path:
             requesters.add(PROCESS.get().host)
             await asyncio.sleep(STRIPE_DELAY_S)
-        async with open_reply(client, node_index, path, message) as response:
+        async with open_reply(client, node_index, path, *arguments, **options) as response:
             yield response
 
     monkeypatch.setattr(ControlClient, "open_reply", open_slow_reply)

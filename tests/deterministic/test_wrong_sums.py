@@ -152,10 +152,10 @@ def test_slow_nodes_check_the_only_working_node_of_a_pool_of_one_region(monkeypa
 def test_no_sum_leaves_its_region_and_every_node_stores_the_revision(regions):
     world, links, open_reply = create_world(0, regions, []), set(), ControlClient.open_reply
 
-    def record_link(client, node_index, path, message=None):
+    def record_link(client, node_index, path, *arguments, **options):
         if "stripe" in path or path == SETTLED_SUM_PATH:
             links.add((PROCESS.get().host, node_index))
-        return open_reply(client, node_index, path, message)
+        return open_reply(client, node_index, path, *arguments, **options)
 
     with replace_attributes([(ControlClient, "open_reply", record_link)]):
         assert run_wrong_rounds(world, create_scenario(regions)) == (None, ROUND_COUNT)
