@@ -486,6 +486,7 @@ async def restart_without_the_roster(pool: PoolFixture, cluster: LocalCluster, *
             os.truncate(path, 0)
     cluster.start_node(0)
     await cluster.wait_until_ready()
+    await pool.wait_for_recovery(pool.sites)  # The node is ready before it has installed the log.
     return await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
 
 
