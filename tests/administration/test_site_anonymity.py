@@ -1,6 +1,7 @@
 """Requests every route and every stored blob as a site and without credentials, and searches the replies.
 
-Release 0.4.0 runs two rounds of version 2, and this release two more after `pool upgrade`.
+Release 0.4.0 runs two rounds of version 2. This release runs two more, in the version that `pool upgrade` of release
+0.5.0 or of this release has set.
 They have penalties, a failed audit, a suspension and absences.
 """
 
@@ -159,12 +160,28 @@ with start_pool(pathlib.Path(sys.argv[1]), create_definition(20, 2, format_versi
     pool.run_command("revoke", "y-absent")
     pool.run_round([name for name in pool.sites if name != "y-absent"])
 """
+UPGRADE_PROGRAM = """
+import pathlib
+from tests.administration.test_site_anonymity import *
+
+with start_pool(pathlib.Path(sys.argv[1]), create_definition(20, 2)) as pool:
+    fingerprint = pool.run_json_command("upgrade")["root_fingerprint"]
+    for path in (pool.directory / "members").glob("*/credentials.json"):
+        pool.run_command("confirm-root", fingerprint, member_directory=path.parent)
+"""
+
+
+@pytest.fixture(scope="module", params=[5, FORMAT_VERSION])
+def version(request: pytest.FixtureRequest) -> int:
+    return request.param
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
+def pool(tmp_path_factory: pytest.TempPathFactory, version: int) -> Iterator[BlockingPool]:
     directory = tmp_path_factory.mktemp("anonymity")
     asyncio.run(run_with_release_tests("0.4.0", OLD_ROUNDS_PROGRAM, directory))
+    if version == 5:
+        asyncio.run(run_with_release_tests("0.5.0", UPGRADE_PROGRAM, directory))
     site_directories = {load_credentials(path).name: path for path in (directory / "members").iterdir()}
     with start_pool(directory, create_definition(20, 2)) as pool:
         pool.round_number = 2
@@ -172,11 +189,13 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
         contributors["b-forger"] = WrongRootContributor(pool.create_source(2))
         for name in (OBSERVER, *OTHER_SITES):
             pool.open_site(name, site_directories[name], contributors.get(name))
+        if version == 5:  # The sites had not run since that upgrade, so the administrator is still the witness.
+            pool.run_coroutine(pool.fixture.run_command("reconcile"))
         yield pool
 
 
 @pytest.fixture(scope="module")
-def snapshots(pool: BlockingPool) -> dict[str, Snapshot]:
+def snapshots(pool: BlockingPool, version: int) -> dict[str, Snapshot]:
     def run_round(*absent_names: str) -> None:
         reports.append(pool.run_round([name for name in pool.sites if name not in absent_names]))
 
@@ -185,21 +204,22 @@ def snapshots(pool: BlockingPool) -> dict[str, Snapshot]:
 
     reports = pool.call_api(fetch_reports)
     snapshots = {"version 2": take_snapshot(pool, reports)}
-    fingerprint = pool.run_json_command("upgrade")["root_fingerprint"]
-    for path in (pool.directory / "members").glob("*/credentials.json"):
-        pool.run_command("confirm-root", fingerprint, member_directory=path.parent)
+    if version == FORMAT_VERSION:
+        fingerprint = pool.run_json_command("upgrade")["root_fingerprint"]
+        for path in (pool.directory / "members").glob("*/credentials.json"):
+            pool.run_command("confirm-root", fingerprint, member_directory=path.parent)
     open_gates(pool)
     snapshots["upgraded"] = take_snapshot(pool, reports)
     run_round("y-absent")
     pool.run_command("revoke", OBSERVER)
     run_round("y-absent", OBSERVER)
     pool.run_command("reinstate", OBSERVER)
-    return snapshots | {"version 6": take_snapshot(pool, reports)}
+    return snapshots | {"new rounds": take_snapshot(pool, reports)}
 
 
-def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
-    _, second, third, fourth = reports = snapshots["version 6"].reports
-    assert [report.version for report in reports] == [2, 2, 6, 6]
+def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot], version: int) -> None:
+    _, second, third, fourth = reports = snapshots["new rounds"].reports
+    assert [report.version for report in reports] == [2, 2, version, version]
     assert set(COPIERS) <= second.record.history.penalties.keys() and set(COPIERS) <= third.penalties.keys()
     assert "b-forger" in fourth.standings
     assert OBSERVER not in {submission.participant for submission in fourth.submissions}
@@ -208,7 +228,7 @@ def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
         assert reputations["a-copier"] < reputations[OBSERVER]
 
 
-@pytest.mark.parametrize("stage", ["version 2", "upgraded", "version 6"])
+@pytest.mark.parametrize("stage", ["version 2", "upgraded", "new rounds"])
 def test_no_reply_names_another_site(snapshots: dict[str, Snapshot], stage: str) -> None:
     snapshot = snapshots[stage]
     assert snapshot.find_leaks() == set()
@@ -219,7 +239,7 @@ def test_no_reply_names_another_site(snapshots: dict[str, Snapshot], stage: str)
 
 
 def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Snapshot]) -> None:
-    snapshot = snapshots["version 6"]
+    snapshot = snapshots["new rounds"]
     assert not [request for request, body in snapshot.replies.items() if b"total_weight" in body]
     assert b'"weight"' not in b"".join(body for request, body in snapshot.replies.items() if "/rounds/4/" in request)
     third, fourth = (
@@ -232,7 +252,7 @@ def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Sn
     assert {token for token in third & fourth if token not in public} == set()
 
 
-@pytest.mark.parametrize("stage", ["version 2", "version 6"])
+@pytest.mark.parametrize("stage", ["version 2", "new rounds"])
 def test_no_reply_has_an_error_report(pool: BlockingPool, snapshots: dict[str, Snapshot], stage: str) -> None:
     reports = pool.call_api(lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]))
     assert {signed.message.site for signed in reports} == {OBSERVER, *OTHER_SITES}
@@ -244,7 +264,7 @@ def test_no_reply_has_an_error_report(pool: BlockingPool, snapshots: dict[str, S
 
 def test_refusal_does_not_tell_whether_a_roster_exists(pool: BlockingPool, snapshots: dict[str, Snapshot]) -> None:
     credentials, replies = pool.sites[OBSERVER].pool.credentials, []
-    roster = snapshots["version 6"].reports[0].record.roster
+    roster = snapshots["new rounds"].reports[0].record.roster
     for digest in (roster.digest, "0" * 64):
         target = format_blob_target(BlobRef(roster.kind, 0, digest, roster.size))
         header = build_authorization(credentials.key, RequestClaim(credentials.identity.pool_id, "GET", target, None))
@@ -255,7 +275,7 @@ def test_refusal_does_not_tell_whether_a_roster_exists(pool: BlockingPool, snaps
 
 def test_roster_index_is_not_the_rank_of_the_name(pool: BlockingPool, snapshots: dict[str, Snapshot]) -> None:
     ranks, indices = [], []
-    for report in snapshots["version 6"].reports[::2]:
+    for report in snapshots["new rounds"].reports[::2]:
         roster = pool.call_api(lambda client, blob=report.record.roster: client.download_message(blob, Roster))
         for rank, name in enumerate(sorted(roster.public_keys.keys() - {"y-absent"})):
             entry = pool.run_coroutine(pool.sites[name].pool.get_roster_entry(report.record.round_number))
@@ -268,6 +288,6 @@ def test_roster_index_is_not_the_rank_of_the_name(pool: BlockingPool, snapshots:
 def test_site_replays_both_versions_from_its_extracts(
     pool: BlockingPool, snapshots: dict[str, Snapshot], name: str
 ) -> None:
-    head_hash = hash_message(snapshots["version 6"].reports[-1].revision)
+    head_hash = hash_message(snapshots["new rounds"].reports[-1].revision)
     for directory in (pool.sites[name].store.directory, *([pool.admin_directory] * (name == OBSERVER))):
         assert f"Head hash: {head_hash}" in invoke_command("replay", "--credentials", directory, "--threads=1")

@@ -3,13 +3,14 @@
 import asyncio
 import json
 from collections.abc import Iterable, Iterator
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack, closing, contextmanager
 from pathlib import Path
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from coframe.aggregation.assets import decode_assets
 from coframe.client.credentials import load_credentials
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
@@ -24,6 +25,7 @@ from coframe.protocol.signatures import Signed, SigningKey, verify_message
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
 from coframe.site.declaration import load_settings
+from coframe.site.log_contributor import LogContributor
 from tests.site.view_logs import measure_export, write_view_logs
 from tests.support.blocking_pool import BlockingPool, start_pool
 from tests.support.commands import invoke_command
@@ -121,6 +123,13 @@ def test_report_is_signed_and_equals_the_evaluation(pool: BlockingPool, sites: d
     # The command scores every window, and the daemon 4,096 random transitions.
     ratios = expected["one_step_ratio"], expected["rotated_ratio"]
     assert (score.one_step / Q16_ONE, score.rotated / Q16_ONE) == pytest.approx(ratios, rel=0.03)
+    (revision,) = pool.call_api(lambda client: client.list_revisions(1, 1))
+    weights = np.frombuffer(pool.call_api(lambda client: client.download_blob(revision.message.weights)), np.int32)
+    with closing(LogContributor(sites["tilted"], load_settings(sites["tilted"]))) as contributor:
+        model = contributor.create_model(
+            pool.definition.config, decode_assets(pool.definition.assets_bytes), 1, weights
+        )
+        assert replace(model.compute_score(), training=score.training) == score  # Its training sample is random.
     (selected,) = json.loads(invoke_command(*arguments, "--episodes", "*"))
     assert (expected["is_held_out"], selected["is_held_out"]) == (True, False)
 

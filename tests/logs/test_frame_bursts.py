@@ -29,14 +29,14 @@ def check_left_out(directory):
     assert read_frame_ids(directory) == set() and "evenly_spaced_bursts" in list_offered_assumptions(directory)
 
 
-def read_steps(directory, frame_stride, options=None):
-    """Return each step's length in frames, and the error of its action."""
+def read_steps(directory, frame_stride, options=None, action_offset=0.0):
+    """Return each step's length in frames, and its action's distance from the true one plus ``action_offset``."""
     reader = ClipReader(open_logs(directory, options), FRAME_SIZE, Step(frame_stride), 1)
     frame_counts, action_errors = [], []
     for _, clip in reader.map_clips(reader.read_clip, range(reader.clip_count)):
         starts, ends = decode_frame_ids(clip.frames[0])[clip.windows.T]
         frame_counts.extend(ends - starts)
-        action_errors.extend(np.abs(clip.actions[clip.windows[:, 0], 0] - (starts + ends - 1) / 2))
+        action_errors.extend(np.abs(clip.actions[clip.windows[:, 0], 0] - (starts + ends - 1) / 2 - action_offset))
     return frame_counts, action_errors
 
 
@@ -58,9 +58,9 @@ def test_steps_of_whole_bursts_are_read(tmp_path, burst_size):
 def test_true_steps_are_read_between_bursts(tmp_path, has_regular_commands):
     write_bursts(tmp_path, np.arange(FRAME_COUNT) * 2 // 7, 100, has_regular_commands)
     check_left_out(tmp_path)
-    frame_counts, action_errors = read_steps(tmp_path, 3, EVEN_SPACING)
     # No log time shows the least wait of a frame, which is half a period.
-    assert set(frame_counts) == {3} and max(action_errors) < 0.5 + 0.5 * has_regular_commands
+    frame_counts, action_errors = read_steps(tmp_path, 3, EVEN_SPACING, action_offset=0.5 * has_regular_commands)
+    assert set(frame_counts) == {3} and max(action_errors) < 0.5
 
 
 def test_steps_of_whole_bursts_have_the_actions_between_the_captures(tmp_path):

@@ -26,6 +26,7 @@ from tests.release.upgraded_pool import UpgradedPool
 STRIDE = 16
 IS_EXHAUSTIVE = bool(os.environ.get("COFRAME_TEST_EVERY_STEP"))
 POOL_CASES = [(archive, step) for archive in RELEASES for step in range(1, STRIDE + 1)]
+DEFAULT_POOL_CASES = [("v4", 5), ("v5", 5)]
 UPGRADE_POOL_PROGRAM = """
 import asyncio, contextlib, pathlib, sys
 from tests.release.upgraded_pool import UpgradedPool
@@ -48,7 +49,7 @@ start_site(pathlib.Path(sys.argv[1]))
 
 
 @pytest.mark.timeout(3600 if IS_EXHAUSTIVE else 600)
-@pytest.mark.parametrize(("pool", "first_step"), POOL_CASES if IS_EXHAUSTIVE else [("v4", 5)], indirect=["pool"])
+@pytest.mark.parametrize(("pool", "first_step"), POOL_CASES if IS_EXHAUSTIVE else DEFAULT_POOL_CASES, indirect=["pool"])
 async def test_killed_upgrade_of_a_pool_continues_the_chain(pool, first_step, tmp_path_factory, request):
     await pool.finish_old_round()
     archive, root = request.node.callspec.params["pool"], tmp_path_factory.mktemp("killed")

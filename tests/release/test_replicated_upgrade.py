@@ -1,4 +1,4 @@
-"""Three nodes with etcd and three site daemons, which the real release 0.4.0 ran, upgrade as the manual says."""
+"""Three nodes with etcd and three site daemons, which a real earlier release ran, upgrade as the manual says."""
 
 import asyncio
 import json
@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 from contextlib import AsyncExitStack
+from itertools import count
 
 import h5py
 import numpy as np
@@ -23,7 +24,9 @@ from coframe.protocol.rounds import RoundReport
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.evidence import load_evidence
 from coframe.site.state import read_history
+from tests.release.durable_steps import kill_at_step
 from tests.release.previous_release import build_release, run_release
+from tests.support.pool import set_last_round
 from tests.support.waiting import wait_until
 
 OLD_RELEASE, OLD_FORMAT_VERSION = "0.4.0", 4
@@ -47,8 +50,12 @@ evaluator_thread_count = 1
 ALLOW_ONE_ROUND_PROGRAM = """
 import asyncio, pathlib, sys
 from msgspec.structs import replace
-from coframe.site.credentials import load_credentials
-from coframe.site.transport import PoolClient
+try:
+    from coframe.site.credentials import load_credentials
+    from coframe.site.transport import PoolClient
+except ImportError:
+    from coframe.client.credentials import load_credentials
+    from coframe.client.transport import PoolClient
 
 async def allow_one_round():
     async with PoolClient(load_credentials(pathlib.Path(sys.argv[1]))) as client:
@@ -56,6 +63,7 @@ async def allow_one_round():
 
 asyncio.run(allow_one_round())
 """
+COMMAND_PROGRAM = "import runpy; runpy.run_module('coframe', run_name='__main__')"
 
 
 def write_logs(path, site_seed):
@@ -69,9 +77,9 @@ def write_logs(path, site_seed):
 class Programs:
     """Runs commands and site daemons of either release in ``directory``."""
 
-    def __init__(self, directory):
-        self.directory = directory
-        self.environments = {OLD_RELEASE: build_release(OLD_RELEASE), RELEASE: {}}
+    def __init__(self, directory, old_release):
+        self.directory, self.old_release = directory, old_release
+        self.environments = {old_release: build_release(old_release), RELEASE: {}}
         self.sites = {}
 
     def start_program(self, release, *arguments, **options):
@@ -95,10 +103,13 @@ class Programs:
 
     async def join_old_site(self, name, site_seed):
         await asyncio.to_thread(write_logs, self.directory / f"{name}.hdf5", site_seed)
-        (entry,) = await self.run_pool_command(OLD_RELEASE, "enroll", name)
-        await self.run_program(OLD_RELEASE, "site", "join", entry["invitation"], "-d", name, "--data", f"{name}.hdf5")
+        (entry,) = await self.run_pool_command(self.old_release, "enroll", name)
+        arguments = "site", "join", entry["invitation"], "-d", name, "--data", f"{name}.hdf5"
+        await self.run_program(self.old_release, *arguments)
         with (self.directory / name / "site.toml").open("a") as file:
             file.write("min_transition_count = 0\n")  # The default takes 20 times as long to decode.
+        if self.old_release >= "0.5":
+            await self.run_program(self.old_release, "site", "apply", "-d", name)
 
     def restart_site(self, name, release):
         self.stop_site(name)
@@ -118,25 +129,30 @@ class Programs:
 
         await wait_until(have_sites_finished, ROUND_TIMEOUT_S)
 
+    async def run_first_round(self, stack: AsyncExitStack) -> LocalCluster:
+        """Create the pool and run round 1 with ``old_release``. ``stack`` stops the nodes and the daemons."""
+        (self.directory / "pool.toml").write_text(POOL_FILE)
+        await self.run_program(self.old_release, "pool", "init", "pool", "--config", "pool.toml")
+        cluster = LocalCluster(self.directory / "pool")
+        stack.push_async_callback(cluster.stop)
+        for index in range(NODE_COUNT):
+            cluster.start_node(index, self.environments[self.old_release])
+        await cluster.wait_until_ready()
+        await run_release(self.old_release, "-c", ALLOW_ONE_ROUND_PROGRAM, self.directory / "pool" / "admin")
+        await asyncio.gather(*map(self.join_old_site, SITE_NAMES, range(100, 103)))
+        for name in SITE_NAMES:
+            stack.callback(self.stop_site, name)
+            self.restart_site(name, self.old_release)
+        await self.wait_for_sites(1)
+        return cluster
+
 
 @pytest.mark.runs_first
 @pytest.mark.timeout(900)
 async def test_three_nodes_and_their_site_daemons_continue_the_chain(tmp_path):
-    programs = Programs(tmp_path)
-    (tmp_path / "pool.toml").write_text(POOL_FILE)
-    await programs.run_program(OLD_RELEASE, "pool", "init", "pool", "--config", "pool.toml")
-    cluster = LocalCluster(tmp_path / "pool")
+    programs = Programs(tmp_path, OLD_RELEASE)
     async with AsyncExitStack() as stack:
-        stack.push_async_callback(cluster.stop)
-        for index in range(NODE_COUNT):
-            cluster.start_node(index, programs.environments[OLD_RELEASE])
-        await cluster.wait_until_ready()
-        await run_release(OLD_RELEASE, "-c", ALLOW_ONE_ROUND_PROGRAM, tmp_path / "pool" / "admin")
-        await asyncio.gather(*map(programs.join_old_site, SITE_NAMES, range(100, 103)))
-        for name in SITE_NAMES:
-            stack.callback(programs.stop_site, name)
-            programs.restart_site(name, OLD_RELEASE)
-        await programs.wait_for_sites(1)
+        cluster = await programs.run_first_round(stack)
 
         await asyncio.gather(*map(cluster.stop_node, range(NODE_COUNT)))
         cluster.start()
@@ -182,3 +198,55 @@ async def test_three_nodes_and_their_site_daemons_continue_the_chain(tmp_path):
         assert not load_evidence(tmp_path / name)
         entries = read_history(tmp_path / name).entries
         assert [(entry.revision, entry.error_code) for entry in entries] == [(1, None), (2, None), (3, None)]
+
+
+@pytest.mark.runs_first
+@pytest.mark.timeout(900)
+async def test_three_nodes_of_0_5_0_continue_through_killed_upgrades_and_a_restore_of_their_backup(tmp_path):
+    programs, admin_path = Programs(tmp_path, "0.5.0"), tmp_path / "pool" / "admin"
+
+    async def run_round(round_number: int) -> RoundReport:
+        await set_last_round(client, round_number)
+        await programs.wait_for_sites(round_number)
+        (result,) = await client.list_results(round_number, 1)
+        report = await client.download_message(result.message.report, RoundReport)
+        assert report.skip is None and not report.standings
+        assert [item.participant for item in report.submissions if item.is_accepted] == list(SITE_NAMES)
+        return report
+
+    async with AsyncExitStack() as stack:
+        cluster = await programs.run_first_round(stack)
+        await programs.run_program("0.5.0", "pool", "backup", "-c", admin_path, "backup")
+        await cluster.stop()
+        cluster.start()
+        client = await stack.enter_async_context(
+            PoolClient(load_credentials(admin_path), ClientOptions(ROUND_TIMEOUT_S))
+        )
+        await programs.run_program(RELEASE, "pool", "reconcile", "-c", admin_path)
+        assert (await run_round(2)).version == 5  # The daemons still run 0.5.0.
+
+        for name in SITE_NAMES:
+            programs.restart_site(name, RELEASE)
+        for step in count(1):
+            if not await kill_at_step(tmp_path, step, COMMAND_PROGRAM, "pool", "upgrade", "--force", "-c", admin_path):
+                break
+            for index in range(NODE_COUNT):
+                cluster.kill_node(index)
+            cluster.start()
+            await cluster.wait_until_ready()
+        assert step > 1
+        report = await run_round(3)
+        assert (report.version, len(report.record.region_keys)) == (FORMAT_VERSION, NODE_COUNT)
+        expected_hashes = [hash_message(item.message) for item in await client.list_revisions()]
+        for directory in (admin_path, "east"):
+            replay = json.loads(await programs.run_program(RELEASE, "replay", "--json", "-c", directory))
+            assert replay["revision_hashes"] == expected_hashes and len(expected_hashes) == 4
+
+        await cluster.stop()
+        await programs.run_program(RELEASE, "pool", "restore", "backup", "pool", "-o", "restored")
+        await stack.enter_async_context(LocalCluster(tmp_path / "restored"))
+        await programs.run_program(RELEASE, "pool", "reconcile", "-c", admin_path)
+        report = await run_round(4)
+        assert (report.version, len(report.record.region_keys)) == (FORMAT_VERSION, NODE_COUNT)
+        assert (report.revision.parent_hash, report.revision.base_revision) == (expected_hashes[-1], 3)
+    assert not any(load_evidence(tmp_path / name) for name in SITE_NAMES)

@@ -235,7 +235,7 @@ async def test_archive_of_the_first_release_opens_whole_and_its_backup_needs_no_
         assert await pool.run_replay("-c", pool.admin_directory) == pool.revision_hashes
 
 
-@pytest.mark.parametrize("pool", ["v1", "v2", "v4"], indirect=True)
+@pytest.mark.parametrize("pool", ["v1", "v2", "v4", "v5"], indirect=True)
 @pytest.mark.parametrize("is_upgrade_in_backup", [True, False])
 async def test_restore_across_an_upgrade_keeps_the_later_revision_and_settings(pool, is_upgrade_in_backup):
     await pool.finish_old_round()

@@ -1,4 +1,4 @@
-"""Rounds of versions 3 and 4 with reverts, skips and capped weights, which the real release 0.4.0 ran, still replay."""
+"""Rounds with reverts, skips, capped weights, fills and growths, which the real 0.4.0 and 0.5.0 ran, still replay."""
 
 import pytest
 
@@ -21,6 +21,22 @@ elif scenario == "upgrade_and_reverts":
 else:
     list(test_pending_revert.pool.__wrapped__(types.SimpleNamespace(param=int(scenario[-1])), factory, None))
 """
+_VERSION_5_PROGRAM = """
+import importlib, pathlib, sys, types
+
+directory, module = pathlib.Path(sys.argv[1]), importlib.import_module(f"tests.administration.test_{sys.argv[2]}")
+if sys.argv[2] == "model_growth":
+    module.test_grown_pool_keeps_its_ratios_learns_and_replays(directory)
+else:
+    list(module.pool.__wrapped__(types.SimpleNamespace(mktemp=lambda _: directory), None))
+"""
+
+
+async def check_bundle(path, expected_versions) -> None:
+    bundle = Bundle(path)
+    assert [bundle.read_report(result.message).version for result in bundle.results] == expected_versions
+    summary = await replay_bundle(path)
+    assert summary.revision_hashes == tuple(hash_message(revision.message) for revision in bundle.revisions)
 
 
 @pytest.mark.parametrize(
@@ -34,7 +50,13 @@ else:
 )
 async def test_bundle_of_the_previous_release_replays(tmp_path, fixed_secrets, scenario, expected_versions):
     await run_with_release_tests("0.4.0", _PROGRAM, tmp_path, scenario)
-    bundle = Bundle(tmp_path / "bundle")
-    assert [bundle.read_report(result.message).version for result in bundle.results] == expected_versions
-    summary = await replay_bundle(tmp_path / "bundle")
-    assert summary.revision_hashes == tuple(hash_message(revision.message) for revision in bundle.revisions)
+    await check_bundle(tmp_path / "bundle", expected_versions)
+
+
+@pytest.mark.parametrize(
+    ("scenario", "round_count"), [("pending_revert", 8), ("steady_shares", 6), ("model_growth", 7)]
+)
+async def test_bundle_of_0_5_0_replays(tmp_path, fixed_secrets, scenario, round_count):
+    """Version 6 has changed the rules of the best revision, the fills and the growth."""
+    await run_with_release_tests("0.5.0", _VERSION_5_PROGRAM, tmp_path, scenario)
+    await check_bundle(tmp_path / "bundle", [5] * round_count)

@@ -23,9 +23,12 @@ import json, pathlib, sys
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
 from coframe.site import settings as module
-from coframe.site.logs import LogOptions
 
 directory, release = pathlib.Path(sys.argv[1]), sys.argv[2]
+if release < "0.5":
+    from coframe.site.logs import LogOptions
+else:
+    from coframe.datasets import LogOptions
 arguments = [directory / "logs", None, LogOptions(frame_stride=1)]
 if release == "0.1.0":
     arguments.append(200)
@@ -37,8 +40,18 @@ else:
 text = module.format_initial_settings(*arguments) + "moments = 999\\n"
 text += "min_transition_count = 0\\n" * (release >= "0.3")
 (directory / "site.toml").write_text(text)
+if release >= "0.5":
+    from coframe.site import declaration as module
 settings, held_out = module.load_settings(directory), []
-if release >= "0.3":
+if release >= "0.5":
+    from coframe.site.site_logs import SiteLogs
+
+    module.commit_start_settings(directory, settings)
+    logs = SiteLogs(directory, settings, is_daemon=True)
+    source = logs.select_stem(create_stem(MODEL_PRESETS["small"]))
+    held_out = [episode.name for episode in source.logs.episodes[source.batch.is_held_out]]
+    logs.close()
+elif release >= "0.3":
     from coframe.site.site_logs import SiteLogs
 
     logs, stem = SiteLogs(directory, settings, *[True] * (release == "0.4.0")), create_stem(MODEL_PRESETS["small"])
@@ -64,7 +77,7 @@ def start_site(directory):
         return source.logs, [episode.name for episode in source.logs.episodes[source.batch.is_held_out]]
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 async def test_site_keeps_its_limits_camera_and_held_out_episodes(tmp_path, release):
     write_random_logs(tmp_path / "logs/picking.hdf5", 30)
     await run_release(release, "-c", STORE_SITE_PROGRAM, tmp_path, release)

@@ -14,7 +14,7 @@ from tests.support.commands import invoke_command
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("archive", "node_count"), [("v1", 1), ("v4", 1), ("v4", 3)])
+@pytest.mark.parametrize(("archive", "node_count"), [("v1", 1), ("v4", 1), ("v4", 3), ("v5", 3)])
 async def test_unused_directories_are_founded_and_upgraded(tmp_path, archive, node_count):
     async def run_command(command: str) -> dict:
         return json.loads(await asyncio.to_thread(invoke_command, "pool", command, "-c", admin_path, "--json"))

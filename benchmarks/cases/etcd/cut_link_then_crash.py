@@ -4,7 +4,9 @@ The other two regions are a majority, have never restarted and reach each other.
 With --short-cut, it is cut 8 s before the crash. With --five-nodes, the regions are a, a, b, b and c. With --pause, no
 link is cut: the second region is paused, and resumes after the crash.
 
-The report's script also required that the leadership stays in the first region, which it now leaves for the third.
+The report's script required that the leadership stays in the first region, which it now leaves for the third. This copy
+kills the region that has the leader. If that is the third, the link is then repaired, since its two ends are the only
+majority. With --first-region, it kills the first region, and the link stays cut.
 """
 
 import signal
@@ -36,24 +38,28 @@ def check_case(pool, is_control):
     wait_until(lambda: pool.get_result(1), "the end of round 1")
     lost_nodes = pool.list_region_nodes(pool.regions[pool.find_etcd_leader()])
     cut_nodes = pool.list_region_nodes(next(region for region in pool.regions if region != pool.regions[lost_nodes[0]]))
-    survivors = [index for index in pool.node_indices if index not in lost_nodes]
-    line_counts = [len(pool.read_log(index)) for index in pool.node_indices]
+    line_counts, rules = [len(pool.read_log(index)) for index in pool.node_indices], []
     if "--pause" in sys.argv and not is_control:
         print_step(f"Pausing nodes {cut_nodes}.")
         pool.signal_nodes(cut_nodes, signal.SIGSTOP)
     elif not is_control:
         print_step(f"Cutting the link between nodes {lost_nodes}, which have etcd's leader, and nodes {cut_nodes}.")
-        pool.drop_traffic(lost_nodes, cut_nodes)
-        pool.drop_traffic(cut_nodes, lost_nodes)
+        rules = pool.drop_traffic(lost_nodes, cut_nodes) + pool.drop_traffic(cut_nodes, lost_nodes)
     time.sleep(CUT_DURATION_S)
     round_number = pool.get_round()[0]
     wait_until(lambda: round_number and pool.get_result(round_number), "a round before the crash")
-    print_step(f"etcd's leader is node {pool.find_etcd_leader()}.")
+    print_step(f"etcd's leader is node {(leader := pool.find_etcd_leader())}.")
+    needs_repair = leader not in lost_nodes + cut_nodes and "--first-region" not in sys.argv
+    if "--first-region" not in sys.argv:
+        lost_nodes = pool.list_region_nodes(pool.regions[leader])
+    survivors = [index for index in pool.node_indices if index not in lost_nodes]
 
     round_number = pool.get_round()[0] + 1
     print_step(f"Killing nodes {lost_nodes}. Nodes {survivors} keep running, and reach each other and the sites.")
     pool.kill_nodes(lost_nodes)
-    pool.signal_nodes(cut_nodes, signal.SIGCONT)
+    if needs_repair:
+        pool.restore_traffic(rules)
+    pool.signal_nodes([index for index in cut_nodes if index in survivors], signal.SIGCONT)
     started_s = time.monotonic()
     while time.monotonic() < started_s + OBSERVATION_S:
         if pool.get_result(round_number):

@@ -1,4 +1,4 @@
-"""Three supervisors with etcd, behind relays that cut or delay single links."""
+"""Supervisors with etcd, behind relays that cut or delay single links."""
 
 import asyncio
 import os
@@ -127,6 +127,33 @@ async def test_silent_supervisors_cause_no_election(pool_path):
             cluster.resume_node(index)
 
 
+async def test_a_silent_supervisor_causes_no_election_while_two_of_five_nodes_are_lost(pool_path):
+    """The three running members are a bare majority, of which the leader reaches only two supervisors."""
+    async with MetadataCluster(pool_path, 5) as cluster:
+
+        async def list_leaders() -> list[int]:
+            statuses = await cluster.fetch_member_statuses()
+            leaders[:] = [index for index, status in enumerate(statuses) if status and status.is_leader]
+            return leaders
+
+        assert await cluster.create_record(0, "key", b"value") == b"value"
+        leaders = []
+        await wait_until(list_leaders)
+        silent_node, _, *lost_nodes = (index for index in range(5) if index != leaders[0])
+        async with cluster.open_gateway(leaders[0]) as gateway, cluster.open_store(leaders[0]) as store:
+            term = (await gateway.fetch_raft_state())["term"]
+            for index in lost_nodes:
+                cluster.pause_node(index)
+            os.kill(cluster.get_process_id(silent_node), signal.SIGSTOP)  # Its etcd keeps running.
+            for index in range(50):  # No write is retried.
+                assert await store.transact({f"key-{index}": None}, {f"key-{index}": b"value"})
+                await asyncio.sleep(0.2)
+            assert (await gateway.fetch_raft_state())["term"] == term
+            assert cluster.settings.nodes[silent_node].etcd_peer_url in await fetch_voter_urls(gateway)
+        for index in (silent_node, *lost_nodes):
+            cluster.resume_node(index)
+
+
 async def test_a_cut_link_moves_the_leadership_and_removes_no_voter(pool_path):
     async with run_cluster(pool_path) as (cluster, leader, cut_node, third_node):
         cluster.relays.cut_link(leader, cut_node)
@@ -136,6 +163,17 @@ async def test_a_cut_link_moves_the_leadership_and_removes_no_voter(pool_path):
         assert await cluster.create_record(cut_node, "last", b"value") == b"value"
         async with cluster.open_gateway(third_node) as gateway:
             assert cluster.settings.nodes[cut_node].etcd_peer_url in await fetch_voter_urls(gateway)
+
+
+async def test_both_ends_of_a_repaired_link_continue_after_the_crash_of_the_leader(pool_path):
+    async with run_cluster(pool_path) as (cluster, leader, cut_node, third_node):
+        cluster.relays.cut_link(leader, cut_node)
+        await cluster.wait_for_leader([third_node])
+        assert await cluster.create_record(cut_node, "other", b"value") == b"value"
+        cluster.kill_node(third_node)
+        cluster.relays.cut_link()
+        assert await cluster.create_record(cut_node, "last", b"value") == b"value"
+        assert await cluster.read_record(leader, "other") == b"value"
 
 
 @pytest.mark.parametrize("cut_nodes", [(0, 1), (1, 2)])

@@ -261,10 +261,11 @@ def list_access_rights(members: list[Member]) -> list[tuple]:
     return [(member.name, member.role, member.public_key, member.is_revoked) for member in members]
 
 
+@pytest.mark.parametrize("node_count", [1, 3])
 @pytest.mark.parametrize("is_administrator_replaced", [False, True])
-async def test_disks_from_before_a_restore_adopt_its_members(pool_path, is_administrator_replaced):
+async def test_disks_from_before_a_restore_adopt_its_members(pool_path, is_administrator_replaced, node_count):
     """The old disks have writes that no member has seen. The restored pool revokes site ``b``."""
-    async with PoolFixture(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, node_count, quorum=1) as pool:
         successor = Credentials(pool.credentials.identity, "successor", SigningKey.generate())
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")

@@ -217,6 +217,23 @@ async def test_other_region_signs_and_adopts_only_what_its_own_replica_gives(poo
     assert (await pool.run_round(2))[0].revision == 2
 
 
+async def test_recovering_pool_refuses_an_uploaded_log_that_one_region_has_signed(pool: RegionPool):
+    forged = await pool.forge_messages()
+    await pool.wait_for_finality()
+    pool.disconnect_witnesses()
+    await pool.cluster.stop()
+    pool.cluster.start()
+    await pool.cluster.wait_until_ready()
+    await pool.wait_for_recovery(["s"])
+    segment = LogSegment(pool.sign_as_thief(forged.log_head), (forged.entry,))
+    with pytest.raises(RefusalError, match=ONE_REGION):
+        await pool.sites["s"].pool.request("POST", LOG_UPLOAD_PATH, object, segment)
+    pool.connect_witnesses("s")
+    await pool.wait_for_recovery()
+    assert (await pool.run_round(2))[0].revision == 2
+    assert pool.sites["s"].witness.log.head.message.index < forged.entry.index
+
+
 async def test_one_region_cannot_make_the_root_certify_its_keys_or_lower_the_threshold(pool: RegionPool, monkeypatch):
     root_key_path, chain = get_root_key_path(pool.directory / "admin"), pool.stolen[0].trust_root.chain
     key_pair, thief_keys = (pool.directory / "node-0/keys/api.pem").read_bytes(), PrivateKeys.generate().public_keys
