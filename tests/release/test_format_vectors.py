@@ -194,9 +194,9 @@ def test_maintenance_status(tmp_path: Path) -> None:
     write_maintenance_status(tmp_path, status)
     vector = read_vector("blobs", "status.json")
     assert (tmp_path / "status.json").read_bytes() == vector
+    assert read_maintenance_status(tmp_path) == status
     (tmp_path / "status.json").write_bytes(vector.replace(b'"coded_blob_bytes":0,"coded_piece_bytes":0,', b""))
     assert read_maintenance_status(tmp_path) == status  # As 0.5.0 wrote it.
-    assert read_maintenance_status(tmp_path) == status
     (tmp_path / "status.json").write_bytes(raise_version(vector))
     assert read_maintenance_status(tmp_path) is None
 

@@ -18,7 +18,7 @@ from coframe.cli import client as cli_client
 from coframe.client.connection import Request
 from coframe.client.credentials import load_credentials
 from coframe.client.log_file import LogFile
-from coframe.client.transport import PoolClient
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.client.witness import Witness
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
 from coframe.node.recovery.procedure import LOST_ROUNDS_PER_TRANSACTION
@@ -281,7 +281,10 @@ async def test_commands_work_after_each_of_two_restores_that_lost_a_roster_and_a
     restore_pool(Backup(tmp_path / "backup"), cluster.directory, tmp_path / "second")
     async with LocalCluster(tmp_path / "second") as cluster:
         site = pool.sites["a"]
-        assert not site._is_new_record((await site.pool.get_round()).record)  # The placeholder of round 1.
+        assert not site._is_new_record((await pool.administrator.get_round()).record)  # The placeholder of round 1.
+        async with PoolClient(site.pool.credentials, ClientOptions(retry_timeout_s=0)) as client:
+            with pytest.raises(CoframeError, match="read-only"):  # A discontinuity may have abandoned that record.
+                await client.get_round()
         await recover_pool(pool, "a")
         await run_command(cluster.directory, "reconcile")
         await check_commands(pool, cluster.directory, 1)
