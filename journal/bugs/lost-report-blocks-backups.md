@@ -10,4 +10,7 @@
 
 **Tests.** `tests/node/cluster/test_backup.py::test_restored_node_keeps_the_archived_reports_that_a_running_one_keeps` and `::test_pool_that_has_lost_an_old_report_can_be_backed_up_and_restored`
 
-**Cost.** One optional field in the manifest. Without `capacity_bytes`, a restored node has all reports until it evicts its excess. The last report, and the first after the expired rounds, are still required.
+**Cost.** One optional field in the manifest. Without `capacity_bytes`, a restored node has all reports until it evicts its excess. The last report is still required.
+
+**Second fix,** after a model testing the change had lost the first report after the expired rounds. A backup of such a pool failed. So did a restore of a complete backup, with `FileNotFoundError`, if the nodes' `retention_round_count` moved that boundary to a lost report.
+Both now take the window of the nearest earlier report, which is larger, as a node's retention does. The test is `test_backup.py::test_retention_that_starts_at_a_lost_report_blocks_no_restore_or_backup`.

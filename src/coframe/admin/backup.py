@@ -137,8 +137,10 @@ class Backup:
         return decode_message(self.read_blob(results[-1].message.report), RoundReport) if results else None
 
     def read_retention_window(self, expired_round: int) -> RetentionWindow:
-        """The backup must have the report of the round after ``expired_round``."""
-        results = self.manifest.history.results
+        """Return the window after ``expired_round``, or an earlier and so larger one if its first report is lost."""
+        results, lost_rounds = self.manifest.history.results, set(self.manifest.lost_report_rounds or ())
+        while expired_round + 1 in lost_rounds:
+            expired_round -= 1
         if not 0 < expired_round < len(results):
             return RetentionWindow()
         report = decode_message(self.read_blob(results[expired_round].message.report), RoundReport)
@@ -373,8 +375,11 @@ async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressC
     copier = _BlobCopier(client, backup.directory, manifest.has_submissions)
 
     async def fetch_window(expired_round: int) -> RetentionWindow:
-        if expired_round:
-            await copier.save_required_blobs([item.message.report for item in history.results[expired_round:][:1]])
+        while 0 < expired_round < len(history.results):
+            await copier.save_blobs([first_report := history.results[expired_round].message.report])
+            if first_report not in copier.missing_blobs:
+                break
+            expired_round -= 1
         return backup.read_retention_window(expired_round)
 
     # After a restore with a longer retention, the pool has rounds up to ``manifest.expired_round`` again.

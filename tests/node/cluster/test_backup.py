@@ -224,6 +224,26 @@ async def test_pool_that_has_lost_an_old_report_can_be_backed_up_and_restored(po
             assert (await pool.run_round(4))[0].revision == 4
 
 
+async def test_retention_that_starts_at_a_lost_report_blocks_no_restore_or_backup(pool_path, tmp_path):
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            for round_number in (1, 2, 3, 4):
+                await pool.run_round(round_number)
+            report = (await pool.administrator.list_results(3, 1))[0].message.report
+            (path,) = pool_path.glob(f"node-0/data/blobs/pieces-v1/record/*/{report.digest}*")
+            path.unlink()
+            await write_backup(pool.administrator, tmp_path / "backup")
+        source = copy_pool_directory(pool, tmp_path / "source", retention_round_count=2)
+        restore_pool(Backup(tmp_path / "backup"), source, restored_path := pool_path.with_name("restored"))
+        async with LocalCluster(restored_path):
+            await run_command(restored_path, "reconcile")
+            manifest, _ = await write_backup(pool.administrator, tmp_path / "next")
+    assert (manifest.expired_round, manifest.lost_report_rounds) == (2, (3,))
+    backup = Backup(tmp_path / "next")
+    assert set(backup.list_blobs()) >= set(backup.read_last_report().list_submitted_blobs()) != set()
+
+
 async def test_expired_submissions_are_not_lost_after_a_restore(pool_path, tmp_path):
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=StorageOptions(retention_round_count=1))
 
