@@ -17,7 +17,7 @@ Nodes 0 and 1 founded a cluster without `--trust-disk`. Two rounds read `round_l
 **Cost.** One more poll in such a founding. If the omitted survivor becomes unreachable in that instant, the pool waits for it.
 
 **The other rules.** The forced election, the transfers and the stream reset choose no disk. The exclusion and the rejoin go through Raft. A failing node already drops its claim before it reports the failure.
-`--trust-disk` can still leave an *unreachable* survivor with a stale claim, since nothing can reach it; that is within [that override's risk](trust-disk-loses-deltas.md).
+`--trust-disk` can still leave an *unreachable* survivor with a stale claim, [until it sees the later epoch](superseded-survivor-loses-deltas.md).
 
 **Tests.** `test_faulty_links.py::test_a_survivor_that_a_founding_omits_founds_nothing_with_an_old_disk`, and a search over the cut links of 3 and 5 nodes in `test_link_patterns.py`, which also finds the stale claim without the withdrawal.
 `membership_model.py` has neither links nor claims, so the search is beside the link patterns. The report's script cuts the last link when the founding *starts*, which could now stop that founding; `benchmarks/cases/etcd/stale_survivor_loses_deltas.py` cuts it when it has completed. Each exited with 0 in one run.

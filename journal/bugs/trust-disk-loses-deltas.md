@@ -23,3 +23,5 @@ The start goes through the sites' recovery, which prevents a fork.
 
 **Why no fix exists for the rest.** The delta's only copies are on an absent node and an absent site. The round can wait for one of them, which is the default without `--trust-disk`, or end without it. Its report is then signed and final,
 and a site that returns later is told `round_lost` and gets no penalty. Uploading a pending delta together with the promise would pass the expected failure, but a daemon that promises already uploads it when the pool resumes, so no user would gain.
+
+**A later old disk** has the same effect while the absent node [still counts as a survivor](superseded-survivor-loses-deltas.md).

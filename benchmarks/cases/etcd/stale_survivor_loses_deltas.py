@@ -84,10 +84,13 @@ def check_case(pool, is_control):
     pool.kill_nodes([2, partner])
     pool.install_snapshots([partner])
     pool.restore_traffic(rules)
+    restart_index = len(pool.read_log(partner))
     pool.start_nodes([partner])
     deadline = time.monotonic() + 45
     while time.monotonic() < deadline and not pool.get_result(last_round + 3):
         time.sleep(1)
+    # The sites' round copies can return the deltas, so the founding itself counts too.
+    has_founded = bool(list_events(partner, "etcd_cluster_founded", restart_index))
     print_step(f"Without node 2: round {pool.get_round()}, guard {list_events(partner, 'etcd_guard')[-1]['reason']!r}")
     pool.start_nodes([2])
     wait_until(lambda: all(map(pool.is_ready, pool.node_indices)), "all nodes")
@@ -102,7 +105,7 @@ def check_case(pool, is_control):
     print_step(f"Receipt now: {pool.get_submission(SITE_NAMES[0], last_round).get('receipt') is not None}")
     exit_code, output, errors = pool.run_command("replay --credentials pool/admin", check=False)
     print_step(f"replay exits with {exit_code}: {(output + errors)[-300:]}")
-    return bool(lost or changed)
+    return bool(has_founded or lost or changed)
 
 
 run_case(check_case, "abc")

@@ -9,7 +9,7 @@ from coframe.node.etcd.exclusion import fetch_voter_view
 from tests.node.cluster.test_recovery import A, B, C, read_everywhere
 from tests.support.clusters import MetadataCluster
 from tests.support.pool import PoolFixture
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_for_log, wait_until
 
 
 async def wait_for_voter_count(cluster: LocalCluster, expected_count: int) -> None:
@@ -78,6 +78,38 @@ async def test_a_survivor_that_missed_the_return_of_a_node_founds_nothing(pool_p
         cluster.kill_node(C)
         cluster.restore_disk(B)
         cluster.resume_node(A)
+        cluster.start_node(B)
+        with pytest.raises(AssertionError, match=r"nodes \[2\] may have the only current log"):
+            await cluster.wait_until_ready([B], timeout_s=12)
+        cluster.start_node(C)
+        assert await read_everywhere(cluster, "record") == {b"value"}
+
+
+UNINFORMED_SURVIVOR = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="trust-disk-loses-deltas: no reachable node knows the later epoch"
+)
+
+
+@pytest.mark.parametrize("founder_state", ["running", "waiting", pytest.param("absent", marks=UNINFORMED_SURVIVOR)])
+async def test_a_survivor_from_before_an_override_founds_nothing_with_an_old_disk(pool_path, founder_state):
+    """``founder_state`` is that of C when A resumes. A sees the later epoch in C's member or in its log."""
+    async with MetadataCluster(pool_path, 3) as cluster:
+        cluster.kill_node(C)
+        await wait_for_voter_count(cluster, 2)
+        cluster.save_disk(B)
+        cluster.pause_node(A)
+        cluster.start_node(C, arguments=["--trust-disk"])
+        await cluster.wait_until_ready([B, C])
+        assert await cluster.create_record(C, "record", b"value") == b"value"
+        cluster.restore_disk(B)
+        if founder_state != "running":
+            cluster.kill_node(C)
+        if founder_state == "waiting":
+            cluster.start_node(C)
+        cluster.resume_node(A)
+        if founder_state != "absent":
+            await wait_for_log(cluster, A, "etcd_claim_withdrawn")
+        cluster.kill_node(C)
         cluster.start_node(B)
         with pytest.raises(AssertionError, match=r"nodes \[2\] may have the only current log"):
             await cluster.wait_until_ready([B], timeout_s=12)

@@ -250,6 +250,15 @@ def is_omitted_from_founding(node_index: int, statuses: Statuses) -> bool:
     return any(status and status.founder_run_ids[node_index : node_index + 1] == ("",) for status in statuses)
 
 
+def has_later_log(epoch: int, statuses: Statuses) -> bool:
+    """Return whether the founding of an epoch after ``epoch`` has completed on a reachable node."""
+    return any(
+        ((status.last_epoch if status.state == "running" else status.log_epoch) or 0) > epoch
+        for status in statuses
+        if status
+    )
+
+
 def has_withdrawn_claim(status: MemberStatus | None) -> bool:
     """A joining node only hides its claim, which returns if the attempt fails."""
     return status is not None and status.state == "waiting" and status.voters is UNSET

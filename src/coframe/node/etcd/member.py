@@ -36,6 +36,7 @@ from coframe.node.etcd.guard import (
     are_connected,
     choose_action,
     find_reason_to_stop,
+    has_later_log,
     has_link,
     has_override,
     is_omitted_from_founding,
@@ -130,6 +131,7 @@ class EtcdMember:
         self._quorum_at = 0.0
         self._quorum_loss = asyncio.Event()
         self._observed_voters: tuple[VoterView, int] | None = None  # Of a member that stopped for a recovery.
+        self._is_superseded = False  # Since the member last had a quorum, a node has shown a later epoch's log.
         self._surviving_log: tuple[tuple[int, int, int], VoterView] | None = None  # Its rank, and its voters.
         self._has_failed = False
         self._founding_count = 0  # Since the member last had a quorum.
@@ -220,7 +222,9 @@ class EtcdMember:
             if self._best_log is None and self._directory.initial_records_path.exists():
                 await self._start_waiting()  # The administrator has founded the pool.
             statuses = await self._state.poll_nodes()
-            if self._surviving_log is not None and is_omitted_from_founding(self._settings.node_index, statuses):
+            if self._surviving_log is not None and (
+                is_omitted_from_founding(self._settings.node_index, statuses) or has_later_log(self._epoch, statuses)
+            ):
                 self._surviving_log, self._state.member = None, replace(self._state.member, voters=UNSET)
                 log.info("etcd_claim_withdrawn", reason="the other nodes found a cluster without this one")
                 continue
@@ -439,7 +443,7 @@ class EtcdMember:
         state = self._state
         # A read waits for the fsyncs before it, so the timeout follows the setting for slow disks.
         timeout_s = max(PROBE_TIMEOUT_S, 2 * self._settings.etcd.election_timeout_ms / 1000)
-        self._applied_voters, self._quorum_at = None, time.monotonic()
+        self._applied_voters, self._quorum_at, self._is_superseded = None, time.monotonic(), False
         while True:
             state.reads.record_probe_start()
             status = await probe_status(self._gateway, get_read_timeout_s(state.round_trip_s, timeout_s))
@@ -455,7 +459,7 @@ class EtcdMember:
                 self._applied_voters = observed
                 state.member, state.applied_index = replace(state.member, voters=observed[0]), observed[1]
             if has_quorum:
-                self._quorum_at = time.monotonic()
+                self._quorum_at, self._is_superseded = time.monotonic(), False
                 self._quorum_loss.clear()
                 self._on_caught_up()
                 self._failure_count, self._has_failed, self._founding_count = 0, False, 0
@@ -472,10 +476,13 @@ class EtcdMember:
         while True:
             await self._quorum_loss.wait()
             statuses = await state.poll_nodes()
+            if not self._is_superseded and has_later_log(self._epoch, statuses):
+                self._is_superseded = True
+                log.info("etcd_claim_withdrawn", reason=f"another node has a log of an epoch after {self._epoch}")
             is_overdue = time.monotonic() - self._quorum_at > MAX_STALL_S
             if reason := find_reason_to_stop(self._epoch, state.node_set, statuses, is_overdue):
                 # The operator restarts only the waiting nodes. This disk is current: its member has run until now.
                 self._trust_disk = has_override(state.node_set, statuses)
-                self._observed_voters = self._applied_voters
+                self._observed_voters = None if self._is_superseded else self._applied_voters
                 raise UnavailableError(reason)
             await wait_for_tick(POLL_INTERVAL_S)
