@@ -292,6 +292,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [repeated-plan-names-partner](repeated-plan-names-partner.md) |
 | A lead, or a find in or during a fix | fixed | [corrupt-reference-blocks-round](corrupt-reference-blocks-round.md) |
 | A lead, or a find in or during a fix | fixed | [gaps-in-round-copies](gaps-in-round-copies.md) |
+| A lead, or a find in or during a fix | fixed | [declining-replica-fills-disk](declining-replica-fills-disk.md) |
 | A lead, or a find in or during a fix | fixed | [interrupted-return-loses-deltas](interrupted-return-loses-deltas.md) |
 | A lead, or a find in or during a fix | fixed | [returned-round-blocks-export](returned-round-blocks-export.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-archive-loses-weights](wrong-archive-loses-weights.md) |

@@ -5,9 +5,11 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
+from coframe.protocol.api import RosterEntry
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.round_copies import format_lost_blobs_target
 from coframe.site import kept_rounds
+from coframe.site.follower import PoolFollower
 from coframe.site.kept_rounds import COPY_FILE_NAME, MAX_KEPT_ROUND_COUNT, REPLICA_TIMEOUT_S, KeptRounds
 from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
 
@@ -45,6 +47,14 @@ async def test_site_without_copies_waits_while_the_replicas_advance(kept, monkey
     monkeypatch.setattr(kept_rounds.asyncio, "sleep", sleep := AsyncMock())
     await kept.supply_copies(Mock(request=AsyncMock(side_effect=missing_rounds)))
     assert sum(call.args[0] for call in sleep.call_args_list) == expected_wait_s
+
+
+async def test_replica_that_declines_every_round_stays_within_its_disk_limit(kept, monkeypatch):
+    monkeypatch.setattr(kept, "fetch_copies", AsyncMock())
+    site = Mock(kept_rounds=kept, options=Mock(max_disk_bytes=4 * 200), _copy_download=None)
+    site._roster_entries = {"roster": RosterEntry("0" * 64, 0, 1)}
+    await PoolFollower._keep_round_copy(site, ROUND_COUNT + 1)
+    assert kept.measure_size() == 200
 
 
 async def test_changed_needs_do_not_repeat_the_wait(kept, monkeypatch):

@@ -289,6 +289,8 @@ class PoolFollower:
         if not any(map(is_weights_replica, self._roster_entries.values())):
             return
         if self._copy_download is None or self._copy_download.done():
+            # A site that declines its rounds removes nothing before a training.
+            await asyncio.to_thread(self.kept_rounds.remove_oldest_rounds, round_number, 0, self.options.max_disk_bytes)
             self._copy_download = start_task(self.kept_rounds.fetch_copies(self.pool, round_number))
             await asyncio.wait([self._copy_download], timeout=COPY_WAIT_S)
 
