@@ -158,6 +158,10 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | third clients 1 | fixed | [balancer-keeps-wrong-node](balancer-keeps-wrong-node.md) |
 | third clients 2 | fixed | [abandoned-export-crashes-site](abandoned-export-crashes-site.md) |
 | third clients 3 | fixed | [pinned-export-blocks-rounds](pinned-export-blocks-rounds.md) |
+| third core 1 | fixed | [omitted-survivor-loses-deltas](omitted-survivor-loses-deltas.md) |
+| third core 2 | fixed | [superseded-member-blocks-founding](superseded-member-blocks-founding.md) |
+| third core 3 | fixed | [slow-egress-excludes-healthy-region](slow-egress-excludes-healthy-region.md) |
+| third operator 1 | fixed | [restore-skips-later-administrator](restore-skips-later-administrator.md) |
 | third operator 2 | fixed | [earlier-release-blocks-founding](earlier-release-blocks-founding.md) |
 | third operator 3 | fixed | [lost-report-blocks-backups](lost-report-blocks-backups.md) |
 | known 1 | fixed | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
@@ -169,14 +173,14 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 7 | fixed in part | [memory-snapshots-skip-recovery](memory-snapshots-skip-recovery.md) |
 | known 8 | fixed | [margin-after-damage](margin-after-damage.md) |
 | known 9 | fixed | [rollback-drops-saved-deltas](rollback-drops-saved-deltas.md) |
-| known 10 | open in part | [restore-loses-ended-rounds](restore-loses-ended-rounds.md) |
-| known 11 | open | [trust-disk-loses-deltas](trust-disk-loses-deltas.md) |
+| known 10 | fixed in part | [restore-loses-ended-rounds](restore-loses-ended-rounds.md) |
+| known 11 | fixed in part | [trust-disk-loses-deltas](trust-disk-loses-deltas.md) |
 | known 12 | open | [host-omits-saved-delta](host-omits-saved-delta.md) |
-| known 13 | open in part | [restore-limits](restore-limits.md) |
+| known 13 | fixed in part | [restore-limits](restore-limits.md) |
 | known 14 | open | [audit-sampling](audit-sampling.md) |
 | known 15 | open | [audit-sampling](audit-sampling.md) |
 | known 16 | open | [group-limits](../group-limits.md), [learning-attempts](../learning-attempts.md) |
-| known 17 | open in part | [repeated-processor-error](repeated-processor-error.md) |
+| known 17 | fixed in part | [repeated-processor-error](repeated-processor-error.md) |
 | known 18 | open | [second-challenge-after-rollback](second-challenge-after-rollback.md) |
 | known 19 | fixed | [fills-undo-learning](fills-undo-learning.md) |
 | known 20 | fixed in part | [small-pool-regression](small-pool-regression.md) |
@@ -193,7 +197,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 31 | open | [turnover](../turnover.md) |
 | known 32 | open | [floor-plan-disclosure](floor-plan-disclosure.md) |
 | known 33 | fixed in version 6 | [one-host-knows-audit-seeds](one-host-knows-audit-seeds.md) |
-| known 34 | open | [host-drops-unused-change](host-drops-unused-change.md) |
+| known 34 | fixed in part | [host-drops-unused-change](host-drops-unused-change.md) |
 | known 35 | fixed | [removed-disk-offers-keys](removed-disk-offers-keys.md) |
 | known 36 | open | [turnover](../turnover.md), [learning-attempts](../learning-attempts.md) |
 | known 37 | open | [organizations](../organizations.md) |
@@ -218,10 +222,10 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 56 | fixed in part | [coalition-penalizes-honest-sites](coalition-penalizes-honest-sites.md) |
 | known 57 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
 | known 58 | open | [honest-weights](../honest-weights.md), [learning-attempts](../learning-attempts.md) |
-| known 59 | open in part | [late-audits](../late-audits.md), [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
-| known 60 | open in part | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
+| known 59 | fixed in part | [late-audits](../late-audits.md), [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
+| known 60 | fixed in part | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
 | known 61 | open | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
-| known 62 | open in part | [late-audits](../late-audits.md), [large-budgets](../large-budgets.md) |
+| known 62 | fixed in part | [late-audits](../late-audits.md), [large-budgets](../large-budgets.md) |
 | known 63 | open | [site-cannot-recompute-revision](site-cannot-recompute-revision.md) |
 | known 64 | open | [checking-node-gil](../checking-node-gil.md) |
 | known 65 | open | [standby-takeover](../standby-takeover.md) |
@@ -239,7 +243,6 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 77 | open |  |
 | A lead, or a find in or during a fix | fixed | [restored-disks-serve-abandoned-record](restored-disks-serve-abandoned-record.md) |
 | A lead, or a find in or during a fix | fixed | [key-sets-in-a-recovery](key-sets-in-a-recovery.md) |
-| A lead, or a find in or during a fix | fixed | [restore-skips-later-administrator](restore-skips-later-administrator.md) |
 | A lead, or a find in or during a fix | fixed | [abandoned-best-revision-crashes-recovery](abandoned-best-revision-crashes-recovery.md) |
 | A lead, or a find in or during a fix | fixed | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
 | A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |
@@ -296,13 +299,10 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [interrupted-return-loses-deltas](interrupted-return-loses-deltas.md) |
 | A lead, or a find in or during a fix | fixed | [returned-round-blocks-export](returned-round-blocks-export.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-archive-loses-weights](wrong-archive-loses-weights.md) |
-| A lead, or a find in or during a fix | fixed | [omitted-survivor-loses-deltas](omitted-survivor-loses-deltas.md) |
-| A lead, or a find in or during a fix | fixed | [superseded-member-blocks-founding](superseded-member-blocks-founding.md) |
 | A lead, or a find in or during a fix | fixed | [lost-archive-is-undercounted](lost-archive-is-undercounted.md) |
 | A lead, or a find in or during a fix | fixed | [removal-without-room](removal-without-room.md) |
 | A lead, or a find in or during a fix | fixed | [removed-node-indexes-past-node-set](removed-node-indexes-past-node-set.md) |
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |
-| third core 3 | fixed | [slow-egress-excludes-healthy-region](slow-egress-excludes-healthy-region.md) |
 | A lead, or a find in or during a fix | fixed in part | [superseded-survivor-loses-deltas](superseded-survivor-loses-deltas.md) |
