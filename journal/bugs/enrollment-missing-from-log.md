@@ -30,7 +30,7 @@ The nodes, that directory and the running sites then hold exactly what a new poo
 | **One directory is the *original*, and every other abstains** | Built. The original cannot know that it was copied, but a copy can. |
 
 The directory that founds the pool, or joins it, stores an empty file and a record of its `st_ctime_ns`. No tool copies that time, and a rename keeps it. An inode number would recur on two fresh volumes, and survive a `cp` over the original.
-A copy still stores the log and offers it to a recovery, but neither acknowledges nor promises. A read-only original promises only with the log that it has on disk. A restore's directory is the original if its source was.
+A copy still stores the log and offers it to a recovery, but neither acknowledges nor promises. A read-only original promises only with the log that it has on disk. A restore's directory [replaces its source](restore-leaves-two-originals.md) as the original.
 `pool reconcile` and `simulate` refuse where the pool would wait for them in vain. `pool reconcile --no-other-copies` makes a copy the original. That is the operator's statement that no other directory is used again, which only they can know.
 
 **A new administrator was the same hole.** I found it while asking how else a copy could get an acknowledgment. The HTTP API, or a copy, enrolls a second administrator, who enrolls a site and acknowledges that.

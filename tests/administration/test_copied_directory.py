@@ -100,6 +100,38 @@ async def test_restore_from_a_copy_waits_until_the_operator_has_chosen_it(pool, 
         await restored.run_command("reconcile", "--no-other-copies")
 
 
+async def test_second_restore_from_the_same_directory_does_not_answer_for_the_administrator(pool, tmp_path):
+    """``first/admin`` can acknowledge an enrollment or a discontinuity that the source of both restores lacks."""
+    await write_backup(pool.administrator, tmp_path / "backup")
+    await pool.cluster.stop()
+    for name in ("first", "second"):
+        await asyncio.to_thread(
+            invoke_command, "pool", "restore", tmp_path / "backup", pool.directory, "-o", tmp_path / name
+        )
+    directories = pool.admin_directory, tmp_path / "first/admin", tmp_path / "second/admin"
+    assert [is_original(path, pool.credentials.identity) for path in directories] == [False, True, False]
+    async with PoolFixture(tmp_path / "second", 1, starts_witness=False) as restored:
+        await restored.start_nodes()
+        with pytest.raises(CoframeError, match="--no-other-copies"):
+            await restored.run_command("reconcile")
+
+
+async def test_copy_of_a_second_administrator_names_the_remedy(pool, tmp_path):
+    options = "--role", "administrator", "--output-directory", tmp_path / "invitations"
+    (enrollment,) = await pool.run_json_command("enroll", "second", *options)
+    await join_pool(tmp_path / "second", load_invitation(tmp_path / enrollment["invitation"]))
+    shutil.copytree(tmp_path / "second", tmp_path / "moved")
+    await pool.cluster.stop()
+    await pool.start_nodes()
+    with pytest.raises(CoframeError, match="more of these members: second"):
+        await pool.run_command("reconcile", "--wait-s", 2)
+
+    pool.admin_directory = tmp_path / "moved"
+    with pytest.raises(CoframeError, match="--no-other-copies"):
+        await pool.run_command("reconcile", "--wait-s", 2)
+    await pool.run_command("reconcile", "--no-other-copies")
+
+
 def test_only_the_used_directory_of_an_earlier_release_becomes_the_original(tmp_path):
     identity = PoolFixture(tmp_path / "pool", 1).credentials.identity
     used, unused = tmp_path / "pool/admin", tmp_path / "unused"

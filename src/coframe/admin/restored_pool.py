@@ -1,6 +1,7 @@
 """Builds the node directories of a restored pool. Like any pool that starts, it resumes once its sites answer."""
 
 import dataclasses
+import os
 import secrets
 import shutil
 from collections.abc import Collection
@@ -234,7 +235,8 @@ def restore_pool(
         )
     all_settings = read_target_settings(pool_directory, node_count)
     stored_log = LogFile(admin_directory, Role.ADMINISTRATOR).read_log()
-    has_original_log = is_original(admin_directory, credentials.identity)
+    # The output replaces the source as the original, which a read-only source cannot record.
+    has_original_log = is_original(admin_directory, credentials.identity) and os.access(admin_directory, os.W_OK)
     credentials, administrator = _choose_administrator(backup.manifest.members, credentials)
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
@@ -272,6 +274,8 @@ def restore_pool(
             save_trust_chain(directory, trust_root.chain)
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_blob_directory(directory, settings.node_index)
+    if has_original_log:  # The source will lack the entries that the output acknowledges.
+        write_claim(admin_directory, pool, is_original=False)
     (output_directory / INCOMPLETE_MARKER_NAME).unlink()
     fsync_directory(output_directory)
     return placement

@@ -75,7 +75,8 @@ def require_original(directory: Path, identity: PoolIdentity, is_storing: bool) 
         raise CoframeError(f"{directory} is read-only, and the pool waits until an administrator has stored its log")
     if not resolve_original(directory, identity):
         raise CopiedDirectoryError(
-            f"{directory} is a copy of the administrator's directory, or its files' owner or mode has changed, so it "
-            "may lack log entries of the original. Use the original. If that is lost or was moved, delete all but the "
-            "newest copy, and run `coframe pool reconcile --no-other-copies` with it"
+            f"{directory} is a copy of the administrator's directory, was the source of a restore, or its files' owner "
+            "or mode has changed, so it may lack log entries of the original. Use the original, which after a restore "
+            "is in the output. If that is lost, was moved or is of a trial, keep only the copy with this pool's newest "
+            "log, and run `coframe pool reconcile --no-other-copies` with it"
         )

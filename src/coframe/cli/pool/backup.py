@@ -12,6 +12,8 @@ from coframe.admin.restored_pool import restore_pool
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
+from coframe.client.credentials import load_credentials
+from coframe.client.original_directory import is_original
 
 
 def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool, as_json: bool) -> None:
@@ -61,5 +63,10 @@ def restore_backup(
             f"The first start needs all {counts[-1]} nodes. If those of the last `add-node` cannot run, restore with "
             f"--nodes {counts[0]} instead, and start only those directories."
         )
+    if is_original(admin_directory := output_directory / "admin", load_credentials(admin_directory).identity):
+        click.echo(
+            f"{admin_directory} replaces {pool_directory / 'admin'} as the original directory. If this is a trial, "
+            "run `coframe pool reconcile --no-other-copies` with the latter."
+        )
     click.echo("Stop every old node for good, start the new ones at the same addresses, then run:")
-    click.echo(f"  coframe pool reconcile --credentials {shlex.quote(str(output_directory / 'admin'))}")
+    click.echo(f"  coframe pool reconcile --credentials {shlex.quote(str(admin_directory))}")

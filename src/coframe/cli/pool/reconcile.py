@@ -64,7 +64,7 @@ def reconcile_pool(
             await _send_newest_chain(client, root_key_path)
         while (status := await fetch_recovery_status(client)).state != "serving":
             await certify_nodes(client)  # Restored nodes cannot read the log before that.
-            if status.needs_administrator:
+            if status.needs_administrator or client.credentials.name in status.pending_sites:
                 require_original(credentials, client.credentials.identity, is_storing=status.state != "recovering")
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
             is_waiting = status.missing_site_count or status.is_storage_full
