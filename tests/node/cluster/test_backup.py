@@ -358,7 +358,7 @@ async def test_restore_during_a_growth_starts_without_the_added_nodes(pool_path,
         await restore_backup("restored", "--nodes", 1)
         assert [path.name for path in pool_path.with_name("restored").glob("node-*")] == ["node-0"]
         async with LocalCluster(pool_path.with_name("restored")) as cluster:
-            await run_command(cluster.directory, "reconcile")
+            await run_command(cluster.directory, "reconcile", "--no-other-copies")  # The original is in `requested`.
             assert (await pool.run_round(2))[0].revision == 2
 
 

@@ -68,5 +68,7 @@ def restore_backup(
             f"{admin_directory} replaces {pool_directory / 'admin'} as the original directory. If this is a trial, "
             "run `coframe pool reconcile --no-other-copies` with the latter."
         )
+    else:
+        click.echo(f"{admin_directory} is a copy. Unless the original answers the recovery, add --no-other-copies.")
     click.echo("Stop every old node for good, start the new ones at the same addresses, then run:")
     click.echo(f"  coframe pool reconcile --credentials {shlex.quote(str(admin_directory))}")
