@@ -18,4 +18,4 @@
 
 **Cost.** A restore cannot tell a trial from a real loss. After a trial from the original, or to repeat a restore from the same source, the operator passes `--no-other-copies` once. The restore and `reconcile` both say so.
 
-**Test.** `tests/administration/test_copied_directory.py::test_second_restore_from_the_same_directory_does_not_answer_for_the_administrator`
+**Test.** `tests/administration/test_copied_directory.py::test_second_restore_from_the_same_directory_does_not_answer_for_the_administrator`. The tests of earlier releases' backups kept using the source, and now use the output, as the manual says.

@@ -125,6 +125,7 @@ class UpgradedPool:
         arguments = self.directory / "backup", self.directory / "pool", "--output-directory", self.directory / "new"
         options = ["--allow-unsigned"] if Backup(arguments[0]).manifest.signature is UNSET else []
         await asyncio.to_thread(invoke_command, "pool", "restore", *arguments, *options)
+        self.admin_directory = self.directory / "new" / "admin"
         async with self.run_node("new"):
             yield
 
