@@ -202,7 +202,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 36 | open | [turnover](../turnover.md), [learning-attempts](../learning-attempts.md) |
 | known 37 | open | [organizations](../organizations.md) |
 | known 38 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
-| known 39 | fixed | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
+| known 39 | fixed in part | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
 | known 40 | open | [anonymous-connections-stall-starved-node](anonymous-connections-stall-starved-node.md) |
 | known 41 | fixed | [cut-off-node-misses-revocation](cut-off-node-misses-revocation.md) |
 | known 42 | fixed | [outdated-recovery-plan-crashes](outdated-recovery-plan-crashes.md) |
@@ -308,3 +308,5 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |
 | A lead, or a find in or during a fix | fixed in part | [superseded-survivor-loses-deltas](superseded-survivor-loses-deltas.md) |
+| A lead, or a find in or during a fix | fixed in part | [other-task-resembles-flipped-sign](other-task-resembles-flipped-sign.md) |
+| A lead, or a find in or during a fix | open | [public-episodes-stall-small-pool](public-episodes-stall-small-pool.md) |

@@ -55,4 +55,4 @@ On real processes, the manual's example ran for 24 rounds. It had 0.415 at revis
 
 **Tests.** `tests/aggregation/test_site_votes.py::test_pool_limits_a_loss_that_the_withheld_episodes_do_not_show[False]`, which was an expected failure, and `tests/site/test_site_model.py::test_small_site_without_held_out_episodes_only_objects`.
 
-**Cost.** Such pools revert twice as often. One whose sites' scenes are unlike the public ones can stop learning, until the sites have 8 episodes or set `held_out`; its notice says so.
+**Cost.** Such pools revert twice as often. One whose sites' scenes are unlike the public ones [can stop learning](public-episodes-stall-small-pool.md), until the sites have 8 episodes or set `held_out`; its notice says so.

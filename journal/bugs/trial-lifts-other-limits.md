@@ -1,4 +1,4 @@
-# `min_transition_count = 0` lifted other limits too
+# `min_transition_count = 0` lifted other limits too (open in part)
 
 **ID:** known 39 of 0.5.0. **Found by:** a model reading the manual.
 
@@ -16,6 +16,9 @@ The option's help says so, and the join prints each value that is below its floo
 | Write the low values as keys of `site.toml` | They would count as the operator's, and stay when the trial ends. A site that tried a pool of one and then added its private logs would keep a quorum of 1. |
 | **Store the consent of the join, valid while the site is a trial** | Chosen. |
 
-**Tests.** `tests/site/test_settings.py::test_edit_of_min_transition_count_lowers_no_other_limit`, which replaces the expected failure for the first option; `tests/site/test_commands.py::test_join_warns_of_small_logs_and_names_the_setting`; `tests/site/test_disclosure_policy.py::test_network_beyond_the_measured_range_needs_consent_also_in_a_trial`.
+**Open.** The option was to lift only what it names. At the join it still lowers both floors: in a pool of 20 steps and a quorum of 1, the site accepts those values. That is now stated, but the site has then joined, and no option joins with small logs and the floors.
+A model checking this fix restored the expected failure, which had been replaced by a test that requires the lower values.
+
+**Tests.** `tests/site/test_settings.py::test_edit_of_min_transition_count_lowers_no_other_limit`; `tests/site/test_commands.py::test_join_warns_of_small_logs_and_names_the_setting`; `tests/site/test_disclosure_policy.py::test_network_beyond_the_measured_range_needs_consent_also_in_a_trial`. `tests/site/test_settings.py::test_trial_lowers_no_other_limit` is expected to fail.
 
 **Cost.** A site that becomes a trial after its join, in a pool below the floors, declines until its operator sets `min_quorum` or `min_local_steps`. A network beyond the measured range needs `allow_any_network`.

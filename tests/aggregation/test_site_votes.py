@@ -192,6 +192,19 @@ def test_pool_limits_a_loss_that_neither_withheld_nor_public_episodes_show(defin
     assert measure_overfitting(definition, False, True) < 3 * definition.config.gates.regression_limit
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="public-episodes-stall-small-pool: learning other scenes is a loss there"
+)
+def test_small_sites_do_not_object_to_learning_scenes_unlike_the_public_ones(definition):
+    episodes = generate_episodes(STEM, 400, 256)
+    episodes = Episodes(np.ascontiguousarray(episodes.frame_features[..., ::-1]), episodes.action_features)
+    withheld_bytes = encode_withheld_episodes(episodes.select(slice(64)))
+    federation = Federation(dataclasses.replace(definition, withheld_bytes=withheld_bytes), 4, 1)
+    sites = [VotingSite(EpisodeSource(episodes.select(slice(start, start + 64)))) for start in (64, 128, 192)]
+    metrics = [federation.run_round(sites).metrics for _ in range(ROUND_COUNT)]
+    assert [item.objection for item in metrics if item.objection] == []
+
+
 @pytest.mark.parametrize(("vote", "expected"), [(False, 1), ("worse_than_lowest", 0)])
 def test_improved_result_becomes_the_best_revision_only_without_an_objection(definition, vote, expected):
     federation = Federation(definition, 1, 1)

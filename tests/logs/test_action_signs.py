@@ -17,7 +17,7 @@ from tests.logs.writers import write_lerobot_episodes
 from tests.site.test_commands import run_command
 
 FLIPPED_SIGNS = [-1, 1, 1, 1, 1, 1]
-SITE_SEEDS = range(100, 106)
+SITE_SEEDS = range(100, 112)
 POOL_CONFIGURATION = """
 public_logs = "public"
 logs = { camera = ["top", "wrist"], frame_size = [6, 10] }
@@ -84,6 +84,14 @@ def test_flipped_sign_of_an_arm_that_no_camera_shows_is_refused(tmp_path):
         check_logs(write_centered_logs(tmp_path / "site", SITE_SEEDS, FLIPPED_SIGNS[::-1], cameras=["top"]), pool)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="flipped-sign-or-swapped-arms: 12 clips are too little evidence"
+)
+def test_flipped_sign_of_a_centered_command_in_six_episodes_is_refused(tmp_path, pool):
+    with pytest.raises(MismatchError):
+        check_logs(write_centered_logs(tmp_path / "site", SITE_SEEDS[:6], FLIPPED_SIGNS), pool)
+
+
 def test_swapped_arms_that_move_alike_are_refused_until_they_are_renamed(tmp_path, pool):
     path = write_centered_logs(tmp_path / "site", SITE_SEEDS, order=SWAPPED_ORDER)
     with pytest.raises(MismatchError, match=r"\(left_shoulder, left_elbow, left_wrist\) and \(right_.* are swapped"):
@@ -112,19 +120,68 @@ def write_panning_logs(path, seed, episode_count):
     return path
 
 
-@pytest.mark.parametrize(("seed", "episode_count"), [(99, 6), *((seed, 1) for seed in range(88, 92))])
-def test_correct_actions_at_other_positions_of_the_scene_are_accepted(tmp_path, seed, episode_count):
-    logs = open_logs(write_panning_logs(tmp_path / "public.hdf5", 0, 12))
+@pytest.mark.parametrize(
+    ("public_seed", "seed", "episode_count"), [(0, 99, 6), (1, 5115, 6), *((0, seed, 1) for seed in range(88, 92))]
+)
+def test_correct_actions_at_other_positions_of_the_scene_are_accepted(tmp_path, public_seed, seed, episode_count):
+    logs = open_logs(write_panning_logs(tmp_path / "public.hdf5", public_seed, 12))
     _, stem, episodes = read_public_data(logs, MODEL_PRESETS["small"])
     with closing(LogSource(open_logs(write_panning_logs(tmp_path / "site.hdf5", seed, episode_count)), stem)) as source:
         source.fill_cache(10**6, b"")
         source.check_action_signs(split_public_data(PublicData(stem, episodes), 1).validation)
 
 
+def write_gripper_logs(path, seed, closed_share, sign=1, is_gripper_visible=True):
+    """The first column is 1 for a closed gripper and -1 for an open one. The state has the `sign` of the command."""
+    generator = np.random.default_rng(seed)
+    patterns = np.sin(0.5 * np.indices((24, 24))) * np.array([is_gripper_visible, 1])[:, None, None]
+    with h5py.File(path, "w") as file:
+        for index in range(12):
+            gripper = np.where(generator.random(26) < closed_share, 1.0, -1.0).repeat(5)
+            actions = np.stack([gripper, generator.normal(0, 0.3, 130)], axis=1)
+            positions = np.roll(actions, 1, axis=0)
+            frames = 128 + 40 * np.tensordot(positions, patterns, 1) + generator.normal(0, 1, (130, 24, 24))
+            file[f"data/demo_{index}/obs/top_image"] = frames.astype(np.uint8)[..., None].repeat(3, axis=-1)
+            file[f"data/demo_{index}/obs/pose"] = positions * [sign, 1]
+            file[f"data/demo_{index}/actions"] = actions * [sign, 1]
+    return path
+
+
+def check_gripper_logs(directory, closed_share, sign, is_gripper_visible):
+    """The public task closes the gripper in 10% of the frames."""
+    public_path = write_gripper_logs(directory / "public.hdf5", 0, 0.1, 1, is_gripper_visible)
+    logs = open_logs(public_path, LogOptions(frame_stride=1, state=("pose",)))
+    _, stem, episodes = read_public_data(logs, MODEL_PRESETS["small"])
+    site_path = write_gripper_logs(directory / "site.hdf5", 1, closed_share, sign, is_gripper_visible)
+    check_logs(site_path, (stem, split_public_data(PublicData(stem, episodes), 1).validation), state=("pose",))
+
+
+@pytest.mark.parametrize(
+    "is_gripper_visible",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=MismatchError, reason="other-task-resembles-flipped-sign: no image confirms it"
+            ),
+        ),
+    ],
+)
+def test_task_with_the_opposite_mean_command_is_accepted(tmp_path, is_gripper_visible):
+    check_gripper_logs(tmp_path, 0.9, 1, is_gripper_visible)
+
+
+@pytest.mark.parametrize("is_gripper_visible", [True, False])
+def test_command_that_is_flipped_together_with_its_state_is_refused(tmp_path, is_gripper_visible):
+    with pytest.raises(MismatchError, match="has a flipped sign"):
+        check_gripper_logs(tmp_path, 0.1, -1, is_gripper_visible)
+
+
 def test_one_flipped_data_set_among_correct_ones_is_named(tmp_path, pool):
-    write_centered_logs(tmp_path / "north", range(100, 108))
+    write_centered_logs(tmp_path / "north", range(100, 116))
     check_logs(tmp_path, pool)
-    write_centered_logs(tmp_path / "south", range(110, 116), FLIPPED_SIGNS)
+    write_centered_logs(tmp_path / "south", range(120, 132), FLIPPED_SIGNS)
     with pytest.raises(MismatchError, match=f"the actions of {tmp_path / 'south'} are ambiguous"):
         check_logs(tmp_path, pool)
 
@@ -143,15 +200,17 @@ async def test_site_with_a_flipped_sign_submits_nothing_until_its_scale_is_appli
     arguments = "--quorum", 1, "--interval-s", 0, "--deadline-s", 5, "--local-steps", 100
     (config_path := tmp_path / "pool.toml").write_text(POOL_CONFIGURATION)
     await run_command("pool", "init", tmp_path / "pool", "--config", config_path, *arguments)
-    logs, site = write_centered_logs(tmp_path / "logs", SITE_SEEDS, FLIPPED_SIGNS), tmp_path / "site"
+    # The site holds two episodes out, and trains on 28 clips.
+    logs, site = write_centered_logs(tmp_path / "logs", range(100, 116), FLIPPED_SIGNS), tmp_path / "site"
     async with LocalCluster(tmp_path / "pool"):
         await run_command("pool", "enroll", "north", "-c", tmp_path / "pool/admin", "--output-directory", tmp_path)
         [invitation] = tmp_path.glob("north-*")
         await run_command("site", "join", invitation, "-d", site, "--data", logs, "--min-transition-count", 0)
+        path = site / "site.toml"  # With held-out episodes, an action rotation would correct the sign.
+        path.write_text(path.read_text().replace("\ndata =", "\naction_rotation = false\ndata =", 1))
         await run_site(site, round_count=1)
         entry = read_history(site).entries[-1]
         assert entry.receipt is None and "left_shoulder has a flipped sign" in entry.error_message
-        path = site / "site.toml"
         path.write_text(path.read_text().replace("[logs]\n", "[logs]\naction_scale = { left_shoulder = -1 }\n"))
         await run_command("site", "apply", "-d", site)
         await run_site(site, round_count=1)

@@ -113,6 +113,16 @@ def test_low_limits_apply_only_in_a_trial_or_by_the_operators_choice(tmp_path, t
     assert (policy.min_local_steps, policy.min_quorum) == expected
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="trial-lifts-other-limits: a site that joins as a trial has no floors"
+)
+def test_trial_lowers_no_other_limit(tmp_path):
+    (tmp_path / LIMITS_FILE_NAME).write_text('{"min_local_steps":20,"min_quorum":2,"version":2}')
+    (tmp_path / "site.toml").write_text(format_initial_settings(None, None, LogOptions(), PinnedLimits(20, 2), 0))
+    policy = load_settings(tmp_path).disclosure
+    assert (policy.min_local_steps, policy.min_quorum) == (100, 3)
+
+
 @pytest.mark.parametrize("is_of_0_5_0", [False, True])
 @pytest.mark.parametrize(("joined_count", "expected"), [(None, (100, 3)), (0, (20, 2))])
 def test_edit_of_min_transition_count_lowers_no_other_limit(tmp_path, joined_count, expected, is_of_0_5_0):

@@ -28,7 +28,9 @@ ASSUMPTION = "actions_as_logged"
 # Of another reading's squared error to that of the logged actions: by the regression, and by the public mean.
 _MAX_FLIP_RATIO, _MAX_EXCHANGE_RATIO, _MAX_MEAN_RATIO = 0.4, 0.5, 0.25
 _MAX_LOCAL_RATIO = 0.6  # By the local regression, which must confirm the linear one.
-_MIN_REGRESSION_CLIP_COUNT = 12  # Centering fewer clips moves their frames to other positions of the scene.
+_MIN_CONFIRMING_CORRELATION = 0.8  # Of a logged column with its estimate from the images. It keeps the logged sign.
+# Centering fewer clips moves their frames to other positions of the scene. With 12, 0.4% of correct logs were refused.
+_MIN_REGRESSION_CLIP_COUNT, _MIN_CONFIRMING_CLIP_COUNT = 24, 12
 _RIDGE_PENALTY = 0.3  # Relative to the mean squared norm of an example.
 _ERROR_FLOOR = 8.0**2  # In squared action levels: a quarter of a public standard deviation.
 _MAX_PUBLIC_COUNT, _MAX_SCORED_COUNT = 1024, 2048  # In transitions.
@@ -53,6 +55,19 @@ def _build_regressors(current: Int16Array, following: Int16Array) -> Values:
     return np.hstack([current - current.mean(axis=0), following.astype(np.float64) - current])
 
 
+def _fit_linear_weights(regressors: Values, targets: Values) -> Values:
+    gram = regressors @ regressors.T
+    gram += _RIDGE_PENALTY * max(gram.diagonal().mean(), 1.0) * np.eye(len(gram))
+    return np.asarray(regressors.T @ np.linalg.solve(gram, targets))
+
+
+def _find_correlated_columns(estimates: Values, actions: Values) -> NDArray[np.bool_]:
+    """A correlation ignores a column's mean, which differs between tasks."""
+    estimates, actions = (item - item.mean(axis=0) for item in (estimates, actions))
+    norms = np.linalg.norm(estimates, axis=0) * np.linalg.norm(actions, axis=0)
+    return np.asarray((estimates * actions).sum(axis=0) > _MIN_CONFIRMING_CORRELATION * norms)
+
+
 def _is_clearly_better(errors: Values, logged_errors: Values, max_ratio: float) -> NDArray[np.bool_]:
     """Both are [estimator, ...]: the linear regression, the public mean and the local regression.
 
@@ -71,12 +86,13 @@ class ActionEstimator:
         episodes, steps = np.divmod(indices, public.action_features.shape[1])
         regressors = _build_regressors(*(public.frame_features[episodes, steps + offset] for offset in (0, 1)))
         levels = public.action_features[episodes, steps] @ self._inverse_projection
-        self._mean_levels, gram = levels.mean(axis=0), regressors @ regressors.T
-        gram += _RIDGE_PENALTY * max(gram.diagonal().mean(), 1.0) * np.eye(len(gram))
-        self._weights = regressors.T @ np.linalg.solve(gram, levels - self._mean_levels)
+        self._mean_levels = levels.mean(axis=0)
+        self._weights = _fit_linear_weights(regressors, targets := levels - self._mean_levels)
+        # A state can be flipped together with its command, so its features confirm no sign.
+        self._image_weights = _fit_linear_weights(regressors * np.tile(stem.image_mask, 2), targets)
         self._frames, self._changes = np.hsplit(regressors, 2)
-        kernel = self._compute_kernel(regressors) + _RIDGE_PENALTY * np.eye(len(gram))
-        self._local_weights = np.linalg.solve(kernel, levels - self._mean_levels)
+        kernel = self._compute_kernel(regressors) + _RIDGE_PENALTY * np.eye(len(regressors))
+        self._local_weights = np.linalg.solve(kernel, targets)
 
     def _compute_kernel(self, regressors: Values) -> Values:
         """Return [transition, public transition]: linear in the change, and Gaussian in the first frame."""
@@ -94,8 +110,8 @@ class ActionEstimator:
         stem, actions = self._stem, transitions.actions.astype(np.float64)
         center, scale = stem.action_center.astype(np.float64), stem.action_scale.astype(np.float64)
         levels = np.zeros((3, *actions.shape))  # [estimator, transition, action]
+        regressors = _build_regressors(transitions.current, transitions.following)
         if transitions.clip_count >= _MIN_REGRESSION_CLIP_COUNT:
-            regressors = _build_regressors(transitions.current, transitions.following)
             levels[0] = regressors @ self._weights + self._mean_levels
             levels[2] = self._compute_kernel(regressors) @ self._local_weights + self._mean_levels
         estimates = levels / scale + center
@@ -123,6 +139,8 @@ class ActionEstimator:
             if gains.sum() > max_gain and _is_clearly_better(after, before, _MAX_EXCHANGE_RATIO).any():
                 exchange, max_gain = (first, second), gains.sum()
         is_negated = _is_clearly_better(measure_errors(-actions), errors, _MAX_FLIP_RATIO)
+        if transitions.clip_count >= _MIN_CONFIRMING_CLIP_COUNT:
+            is_negated &= ~_find_correlated_columns(regressors @ self._image_weights, actions)
         return BetterReadings(np.flatnonzero(is_negated).tolist(), exchange)
 
 

@@ -21,7 +21,7 @@ from coframe.site.inspection import estimate_distinct_transitions
 from coframe.site.manifest import Manifest
 from coframe.site.site_inputs import keep_action_positions
 
-_SIGN_CHECK_TRANSITION_COUNT = 1024
+_SIGN_CHECK_TRANSITION_COUNT = 1536  # At least the 24 clips that the regression needs.
 
 
 @contextlib.contextmanager
