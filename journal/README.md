@@ -21,7 +21,7 @@ current workloads.
 | Transfers | [Resuming on any node](resumable-transfers.md), [catching up through the updates](update-chain.md), [storing updates and snapshots](snapshots.md), [libraries or our own transports](library-transports.md), [`NO_PROXY`](no-proxy.md) |
 | A site's inputs | [Readers that do not guess](log-assumptions.md), [the manifest](site-manifest.md), [the evaluation's sample](evaluation-sample.md) |
 | Format version 5 | [The outer rate](outer-rate.md), [stale episodes](stale-episodes.md), [the reputation](reputation.md), [steady shares](steady-shares.md), [the leak that they leave](steady-shares-recovery.md), [centering](centering.md), [methods adapted to it](centering-recovery.md), [scenes as components](scene-components.md), [honest weights](honest-weights.md), [limits for a group](group-limits.md), [turnover](turnover.md), [the privacy of wide models](wide-model-privacy.md), [verifiable challenges](verifiable-challenges.md), [wide models and harm](audit-width-and-harm.md) |
-| Structure | [One mechanism for each problem](one-mechanism.md), [one live format](one-live-format.md), [record files](record-files.md), [retries and maintenance](retries-and-maintenance-plan.md), [the tests on two cores](test-time.md), [the tests that changed](changed-tests-0.5.0.md), [the figures of 0.3.0](figures-0.3.0.md) |
+| Structure | [One mechanism for each problem](one-mechanism.md), [one live format](one-live-format.md), [record files](record-files.md), [retries and maintenance](retries-and-maintenance-plan.md), [the tests on two cores](test-time.md), the tests that changed [for 0.5.0](changed-tests-0.5.0.md) and [for 0.6.0](changed-tests-0.6.0.md), [the figures of 0.3.0](figures-0.3.0.md) |
 | Deployment | [A Helm chart](kubernetes.md), [etcd's versions](etcd-versions.md) |
 | Prior work | [Sources on anchoring and auditing](sources.md), [what the code assumes of its dependencies](dependency-review.md) |
 | Large models | [The preset, its genesis and its calibration](large-preset.md), [its memory, time and audit](large-budgets.md) |

@@ -234,13 +234,13 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 68 | open | [kubernetes](../kubernetes.md) |
 | known 69 | fixed: `tests/test_known_issues.py` |  |
 | known 70 | fixed | [old-node-copy-gets-no-chain](old-node-copy-gets-no-chain.md) |
-| known 71 | open | [intermittent-tests](intermittent-tests.md) |
+| known 71 | open; two more races of tests are fixed | [intermittent-tests](intermittent-tests.md), [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
 | known 72 | open | [nondeterministic-tests](nondeterministic-tests.md) |
 | known 73 | fixed in part | [witness-enrollments](../witness-enrollments.md) |
 | known 74 | open | [promise-check](../promise-check.md) |
-| known 75 | open | [changed-tests-0.5.0](../changed-tests-0.5.0.md) |
+| known 75 | fixed in part | [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
 | known 76 | open | [case-scripts](../case-scripts.md) |
-| known 77 | open |  |
+| known 77 | fixed: each run lists its skips | [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
 | A lead, or a find in or during a fix | fixed | [restored-disks-serve-abandoned-record](restored-disks-serve-abandoned-record.md) |
 | A lead, or a find in or during a fix | fixed | [key-sets-in-a-recovery](key-sets-in-a-recovery.md) |
 | A lead, or a find in or during a fix | fixed | [abandoned-best-revision-crashes-recovery](abandoned-best-revision-crashes-recovery.md) |

@@ -1,0 +1,48 @@
+# The tests that changed for 0.6.0
+
+A model that wrote none of the product's changes traced each failure of the full suite, and restored the tests that had got weaker. No limit, workload or seed was eased.
+
+## Failures of the full suite
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_lost_upgrade_is_repeated_without_the_weights_that_it_converted` | **The product:** a site [waited twice](bugs/gaps-in-round-copies.md) for a copy that nobody had, so `pool reconcile` gave up. | None |
+| `test_single_node_rebuilds_the_roster_that_the_open_round_wrote` | It read the status before the recovery had installed the log, which rebuilds the roster. With a delay of 3 s before that step, it failed. | It waits until the pool awaits the sites, and passes with that delay. |
+| `test_suspension_in_the_newest_round_is_recovered` | It waits for a final entry, and a sole site that is suspended before its appointment never becomes a witness. We inferred this from the site's log, which lacked the second upload that follows an appointment. | It waits for the appointment before the round. |
+| `test_commands_work_after_each_of_two_restores_that_lost_a_roster_and_a_configuration` | A restored pool now [withholds its record](bugs/restored-disks-serve-abandoned-record.md) from sites until it resumes. The test's site retried for ever. | It requires that refusal, and gives the site the record that the administrator reads. |
+| `test_a_lost_delta_and_a_lost_report_do_not_block_a_removal` | The site returned the lost delta. | The site keeps no rounds. |
+| `test_a_founder_whose_foundings_others_keep_ending_gets_the_long_timeout` | Its mock never ran the coroutine that now calls `complete_founding`. | The mock awaits it. |
+| `test_each_metadata_key_is_logged_or_declared_disposable` | The barriers' keys were not declared. | They are disposable, since only a running request compares them. |
+| `test_maintenance_status` | The documented vector lacked two new fields. | It has them, and the test also reads the earlier vector. |
+
+## Restored tests
+
+| What was lost | Now |
+|---|---|
+| Five real nodes, of which two are lost and a third has a silent supervisor | `test_faulty_links.py` requires 50 writes without a retry, the same term, and that node's vote. No leader pauses any more, so the old test's log lines do not exist. |
+| `cut_link_then_crash.py` killed a follower, since the leadership leaves the cut link. | It kills the leader's region, and repairs the link if both its ends survive. It exits 1 on 0.5.0, and now a round ends 3 s after the crash. `test_faulty_links.py` has the same case. |
+| Live rounds of version 5 in `test_site_anonymity.py` | Each test runs in versions 5 and 6. |
+| A recovering pool's refusal of a log that one region has signed | `test_recovering_pool_refuses_an_uploaded_log_that_one_region_has_signed` |
+| The list of a local run's skips | Each run ends with their reasons. |
+
+The [eight points](changed-tests-0.5.0.md#still-weaker) of 0.5.0:
+
+| Point | Now |
+|---|---|
+| The daemon's report matched within 3% | It also equals a score that the test computes from the site's directory, except for the ratio on a random training sample. |
+| Actions between bursts, within 1 frame | Within 0.5 of the true action plus the half period that no log time shows. The signed errors are 0.60 to 0.81. |
+| A restart beside an absent node; one node in `test_disks_from_before_a_restore...` | The limit of 15 s was already back. The second test runs one and three nodes. |
+| `pool reconcile` on a disk from before the upgrade | The test already reads the head without a wait. |
+| A forged proof of a version 2 round | `tests/site/test_version_2_proofs.py`, with four forgeries |
+| A cancelled revert omits the shares | Unchanged: the comparison is exact, and the format starts the shares again. |
+| Rounds that 0.2.0 had expired | **Open.** The test needed running nodes of 0.2.0. `test_raised_retention.py` has the stored case as an expected failure. |
+| The killed upload waits for its mirror | **Open.** The mirror is asynchronous, so no bound holds for one that lags. |
+
+## The upgrade from 0.5.0
+
+The archive `v5` covered one node, one backup and a bundle of one round. These tests now also use the real 0.5.0, and found no further bug:
+
+- Three nodes in three regions run a round with daemons of 0.5.0. `pool upgrade` is then killed at ascending durable steps until it completes, each time with all nodes. The pool continues with region keys, replays, and is restored from the backup of 0.5.0.
+- One node and its site are killed at every 16th durable step of their upgrade.
+- A restore across the upgrade, an unused pool directory, and a site's limits and held-out episodes.
+- Bundles with reverts, fills and two growths, whose rules version 6 has changed.
