@@ -91,6 +91,7 @@ SIGNED_ENDPOINTS = {
     ("POST", "/v1/admin/rounds/{round_number}/abort"): ADMINISTRATOR,
     ("PUT", "/v1/admin/assets"): ADMINISTRATOR,
     ("POST", "/v1/admin/revocations"): ADMINISTRATOR,
+    ("POST", "/v1/admin/member-barrier"): ADMINISTRATOR,
     ("POST", "/v1/admin/reinstatements"): ADMINISTRATOR,
     ("POST", "/v1/log/sync"): MEMBERS,
     ("POST", "/v1/log/entries"): MEMBERS,
