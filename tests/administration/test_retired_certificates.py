@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from coframe.admin import key_changes, node_changes
+from coframe.admin import key_changes, node_changes, pool_directory
 from coframe.admin.key_rotation import rotate_certificates
 from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.pool_directory import create_pool
@@ -103,6 +103,18 @@ async def test_disk_of_a_removed_node_gets_no_key_certified(client, is_rotation)
     await client.remove_nodes(5)  # As `cluster up` does, which deletes the removal's cutoffs.
     assert not await client.is_certified(removed, 4, is_rotation)
     assert await client.is_certified(client.read_key_pair(4), 4, is_rotation)
+
+
+async def test_nodes_are_certified_after_a_request_from_another_pool_directory(client, tmp_path, monkeypatch):
+    await client.remove_nodes(3)
+    copy = shutil.copytree(client.directory, tmp_path / "copy")
+    with monkeypatch.context() as patch:  # Equal clocks have the same effect within one second.
+        cutoff = pool_directory.compute_current_cutoff() + 3600
+        patch.setattr(pool_directory, "compute_current_cutoff", lambda: cutoff)
+        await node_changes.add_nodes(client, copy, node_count=5)
+    await node_changes.add_nodes(client, client.directory, node_count=5)
+    await client.remove_nodes(5)
+    assert await client.is_certified(client.read_key_pair(4), 4)
 
 
 @pytest.mark.parametrize("has_concurrent_command", [False, True])

@@ -2,10 +2,18 @@
 
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from coframe.node.rounds.checking_regions import Candidate, Fitness, rank_regions, select_evaluator
+from coframe.admin.pool_directory import create_pool
+from coframe.admin.root_key import get_root_key_path, read_root_key
+from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.rounds.checking_regions import Candidate, CheckerSelection, Fitness, rank_regions, select_evaluator
+from coframe.protocol.key_changes import KeySetChange, build_next_chain
+from coframe.protocol.sealing import PrivateKeys
+from coframe.protocol.trust import TrustRoot
+from tests.support.definitions import build_untrained_definition
 
 REGIONS = {0: "c", 1: "a", 2: "a", 3: "b", 4: "b"}
 
@@ -45,3 +53,14 @@ def test_the_two_regions_that_are_closest_to_each_other_check():
     distances_s = {0: 0.25 + 0.18, 1: 0.25 + 0.07, 2: 0.18 + 0.07}
     candidates = {index: Candidate(str(index), distance_s=distance_s) for index, distance_s in distances_s.items()}
     assert list(rank_regions(candidates).values()) == [(2,), (1,), (0,)]
+
+
+def test_verdict_needs_no_second_node_until_the_root_has_certified_one(tmp_path):
+    """``add-node`` lists the new nodes in the key set before they have keys, and they serve before that too."""
+    chain = create_pool(tmp_path / "pool", build_untrained_definition(), 1, regions=["a"]).trust_root.chain
+    root_keys = read_root_key(get_root_key_path(tmp_path / "pool" / "admin")).find_keys(chain)
+    selection = CheckerSelection(keys := NodeKeys(None, chain.pool_id), Mock(), Mock(), Mock(majority=2))
+    for node_keys, expected in [({}, False), ({1: PrivateKeys.generate().public_keys}, True)]:
+        chain = build_next_chain(chain, root_keys, KeySetChange(node_keys, {1: "a", 2: "a"}, node_count=3))
+        keys.adopt_keys(TrustRoot.from_confirmed_chain(chain.pool_id, chain), None)
+        assert (selection.region_count, selection.is_cross_checked) == (1, expected)

@@ -73,6 +73,9 @@ def load_authorities(pool_directory: Path) -> Authorities:
 
 def retire_certificates(pool_directory: Path, node_indices: Iterable[int], credentials_directory: Path | None) -> None:
     """Let only those API certificates of ``node_indices`` offer a key that are issued after this call."""
+    for path in (credentials_directory, pool_directory / ADMIN_DIRECTORY_NAME):
+        # A command in another copy of the pool directory may have stored later cutoffs in these credentials.
+        save_cutoffs(pool_directory / AUTHORITY_DIRECTORY_NAME, read_cutoffs(path))
     directory = pool_directory / AUTHORITY_DIRECTORY_NAME
     cutoffs = read_cutoffs(directory)
     for index in node_indices:

@@ -38,6 +38,10 @@ class NodeKeys:
         """Return each node's region. The result is empty until the pool has a trust chain."""
         return tuple(node.region for node in chain.key_set.message.nodes) if (chain := self.trust_root.chain) else ()
 
+    def count_certified_nodes(self) -> int:
+        """The key set lists an added node before that has a key."""
+        return sum(bool(node.keys) for node in chain.key_set.message.nodes) if (chain := self.trust_root.chain) else 0
+
     @property
     def is_certified(self) -> bool:
         return self._signer is not None

@@ -113,7 +113,7 @@ class CheckerSelection:
     @property
     def is_cross_checked(self) -> bool:
         """Whether a verdict needs two nodes. With several regions, they must be of two."""
-        return self.region_count > 1 or (self._peers.majority > 1 and len(self._keys.list_regions()) > 1)
+        return self.region_count > 1 or (self._peers.majority > 1 and self._keys.count_certified_nodes() > 1)
 
     def get_region(self, node_index: int) -> str:
         """If one region's result suffices, all nodes share the work as if they were in one region."""
