@@ -5,6 +5,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 ## Possible losses and wrong answers
 
 - A [competing chain](key-sets-in-a-recovery.md) with a later root is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
+- The offline copy of `pool/` that the manual asks for has a log. If 0.5.0 wrote it, it counts as an [original](enrollment-missing-from-log.md), also as the source of a restore.
 - A recovering production pool with an uncertified node adopts a trial restore's chain from a shared root key file.
 - An administrator who is known only from an adopted log that is not final is not among `unstored_administrators`. A fork would need a second rollback.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
@@ -47,6 +48,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 - While a recovery lacks headers or has no log, a revoked node key with a member's key can store any number of them, and each request restarts the adoption.
 - A core worker that restarts every few seconds resets its node's overdue time. If all do, no stall is reported.
+- Seen: the `pool status` that ends a recovery after a long sleep still prints "read-only", and points to `log_step_failed`. A rollback before a final rotation left an unused `credentials.next.json` at the site.
 - A restore retires no certificate of the lost nodes' disks.
 
 ## Not tried
