@@ -25,7 +25,7 @@ Sites and nodes get neither field, so no format changes.
 | List the valid ones | `rotate-certificates` runs without the root key. |
 | Retire at each revocation of a key | `revoke-node-key` is followed by `rotate-node-key` on the same disk. |
 
-**Limits.** The disk still passes for a node in TLS until the authority is rotated. A replacement that 0.5.0 made has no cutoff. A cutoff of a removal rests on the administrator's clock: one that was set back misses the newest certificates until `add-node`, and
-one that was ahead refuses new nodes until `rotate-api-authority`, which deletes the key set's cutoffs. After a `replace-node` without the root key, other credentials learn the cutoff only from the next key set.
+**Limits.** The disk still passes for a node in TLS until the authority is rotated. A replacement that 0.5.0 made has no cutoff. A cutoff of a removal rests on the administrator's clock: one that was set back misses the newest certificates until `add-node`.
+One that was ahead [refused new nodes](cutoff-refuses-honest-node.md). After a `replace-node` without the root key, other credentials learn the cutoff only from the next key set.
 
 **Test.** `tests/administration/test_retired_certificates.py`. It replaces the expected failure, which called only `is_offer_authentic`, through the commands' own functions.

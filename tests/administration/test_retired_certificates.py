@@ -1,13 +1,16 @@
 """The disk of a removed or replaced node keeps a valid API certificate, but gets no key certified."""
 
 import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from coframe.admin import key_changes, node_changes, pool_directory
+from coframe.admin import key_changes, node_changes, pki, pool_directory, retired_certificates
 from coframe.admin.key_rotation import rotate_certificates
 from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.pool_directory import create_pool
@@ -146,3 +149,55 @@ async def test_node_that_has_lost_only_its_signing_key_is_certified(client, tmp_
     await client.remove_nodes(3)
     for _ in range(2):
         assert await client.is_certified(client.read_key_pair(1), 1)
+
+
+@contextmanager
+def advance_clock(monkeypatch) -> Iterator[None]:
+    """Each certificate and cutoff is that of a clock that is one hour ahead."""
+    with monkeypatch.context() as patch:
+        for module in (pki, retired_certificates):
+            patch.setattr(module, "CERTIFICATE_LIFETIME", module.CERTIFICATE_LIFETIME + timedelta(hours=1))
+        yield
+
+
+@pytest.mark.parametrize("is_root_key_offline", [False, True])
+async def test_node_is_certified_after_a_removal_with_a_later_clock(client, tmp_path, monkeypatch, is_root_key_offline):
+    removed = client.read_key_pair(4)
+    with advance_clock(monkeypatch):
+        await client.remove_nodes(3)
+    if is_root_key_offline:
+        client.root_key_path = client.root_key_path.rename(tmp_path / "offline.json")
+    node_changes.check_pool_directory(client, client.directory, client.root_key_path)
+    await node_changes.add_nodes(client, client.directory, node_count=5)
+    client.node_count = 5
+    assert not await client.is_certified(removed, 4)
+    assert await client.is_certified(client.read_key_pair(4), 4)
+
+
+async def test_outdated_pool_directory_issues_no_retired_certificate(client, tmp_path, monkeypatch):
+    with advance_clock(monkeypatch):
+        node_changes.write_replacement_node(client.directory, 2, tmp_path / "replacement")
+    await client.remove_nodes(3)
+    (client.directory / "authority" / retired_certificates.CUTOFFS_FILE_NAME).unlink()
+    rotate_certificates(client.directory)
+    assert await client.is_certified(client.read_key_pair(2), 2)
+
+
+async def test_replacement_during_a_cancelled_removal_retires_no_other_node(client, tmp_path):
+    await client.remove_nodes(3)
+    node_changes.check_pool_directory(client, client.directory, client.root_key_path)
+    node_changes.write_replacement_node(client.directory, 2, tmp_path / "replacement")
+    await client.remove_nodes(5)
+    assert await client.is_certified(client.read_key_pair(4), 4)
+
+
+async def test_replaced_node_can_be_installed_again_from_the_pool_directory(client, tmp_path):
+    node_changes.write_replacement_node(client.directory, 2, tmp_path / "replacement")
+    assert await client.is_certified(client.read_key_pair(2), 2)
+
+
+def test_damaged_root_key_stops_no_replacement(client, tmp_path):
+    client.root_key_path.write_bytes(b"{")
+    node_changes.store_rotated_authority(client.directory, client.root_key_path)
+    node_changes.write_replacement_node(client.directory, 2, tmp_path / "replacement")
+    assert NodeDirectory(tmp_path / "replacement").api_key_pair_path.exists()

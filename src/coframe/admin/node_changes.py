@@ -10,6 +10,7 @@ from coframe.admin.node_storage import choose_storage_options, fetch_node_storag
 from coframe.admin.pool_directory import (
     INCOMPLETE_MARKER_NAME,
     check_empty_directory,
+    issue_api_certificate,
     issue_node_certificates,
     list_node_directories,
     load_authorities,
@@ -97,10 +98,11 @@ def check_pool_directory(client: PoolClient, pool_directory: Path, root_key_path
 
 
 def store_rotated_authority(pool_directory: Path, root_key_path: Path | None) -> None:
-    """Only the root key can give an outdated pool directory its API authority, and later steps do not get that key."""
+    """Only the root key gives a pool directory the key set's authority and cutoffs, and later steps lack that key."""
     root_key_path = root_key_path if root_key_path and root_key_path.exists() else None
     authorities = load_current_authorities(pool_directory, root_key_path=root_key_path)
-    if root_key_path is not None and authorities.api.certificate != load_authorities(pool_directory).api.certificate:
+    stored = load_authorities(pool_directory)
+    if root_key_path and (authorities.api.certificate, authorities.cutoffs) != (stored.api.certificate, stored.cutoffs):
         authorities.save(pool_directory)
 
 
@@ -256,6 +258,18 @@ def _finish_replacement(output_directory: Path) -> None:
     (output_directory / INCOMPLETE_MARKER_NAME).unlink()
 
 
+def _renew_copied_certificate(pool_directory: Path, node_set: NodeSet, node_index: int) -> None:
+    """Replace the retired API certificate of the administrator's copy, from which the node may be installed again."""
+    copy = NodeDirectory(get_node_directory(pool_directory, node_index))
+    if (copy.path / SETTINGS_FILE_NAME).exists() and copy.keys_directory.is_dir():
+        with suppress(NodeRunningError), lock_node_directory(copy):
+            hosts = [node.host for nodes in (node_set.nodes, node_set.target) for node in nodes[node_index:][:1]]
+            key_pair = issue_api_certificate(
+                read_settings_file(copy.path), load_current_authorities(pool_directory), hosts
+            )
+            write_file_atomically(copy.api_key_pair_path, key_pair.encode_pem(), PRIVATE_FILE_MODE)
+
+
 def write_replacement_node(
     pool_directory: Path,
     node_index: int,
@@ -276,6 +290,7 @@ def write_replacement_node(
     _start_replacement(output_directory)
     retire_certificates(pool_directory, [node_index], credentials_directory)
     _write_node(pool_directory, node_set, node_index, options, output_directory, keeps_address)
+    _renew_copied_certificate(pool_directory, node_set, node_index)
     _finish_replacement(output_directory)
 
 

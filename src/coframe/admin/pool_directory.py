@@ -13,7 +13,7 @@ import msgspec
 from coframe.admin.founding import ADMINISTRATOR_NAME, create_chain, save_pool_id, sign_founding
 from coframe.admin.pki import KeyPair, create_authority, is_current_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
-from coframe.admin.retired_certificates import compute_current_cutoff, read_cutoffs, save_cutoffs
+from coframe.admin.retired_certificates import compute_current_cutoff, read_cutoffs, read_key_set_cutoffs, save_cutoffs
 from coframe.admin.root_key import check_regions, create_root_key, get_root_key_path, read_root_key
 from coframe.aggregation.definition import PoolDefinition
 from coframe.client.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_credentials
@@ -33,7 +33,7 @@ from coframe.node.settings import (
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, encode_message
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.key_offers import format_certificate_name
+from coframe.protocol.key_offers import format_certificate_name, merge_cutoffs
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_commitment_list
@@ -77,12 +77,13 @@ def retire_certificates(pool_directory: Path, node_indices: Iterable[int], crede
         # A command in another copy of the pool directory may have stored later cutoffs in these credentials.
         save_cutoffs(pool_directory / AUTHORITY_DIRECTORY_NAME, read_cutoffs(path))
     directory = pool_directory / AUTHORITY_DIRECTORY_NAME
-    cutoffs = read_cutoffs(directory)
+    # The credentials get no other stored cutoff, since it may be that of a removal that is later cancelled.
+    stored, cutoffs = read_cutoffs(directory), dict[str, int]()
     for index in node_indices:
         expiry_s, path = 0, NodeDirectory(get_node_directory(pool_directory, index)).api_key_pair_path
         with suppress(FileNotFoundError, CoframeError):  # The clock may have been set back since that was issued.
             expiry_s = int(KeyPair.read_file(path).certificate.not_valid_after_utc.timestamp())
-        cutoffs[str(index)] = max(compute_current_cutoff(), expiry_s + 1, cutoffs.get(str(index), 0) + 1)
+        cutoffs[str(index)] = max(compute_current_cutoff(), expiry_s + 1, stored.get(str(index), 0) + 1)
     save_cutoffs(directory, cutoffs)
     for path in filter(None, (credentials_directory, pool_directory / ADMIN_DIRECTORY_NAME)):
         if (path / CREDENTIALS_FILE_NAME).exists() and os.access(path, os.W_OK):
@@ -95,15 +96,18 @@ def load_current_authorities(
     """Return the authorities with the API authority of ``chain``, which by default is that of ``admin/``.
 
     A copy of the pool directory can precede a rotation. The key set then has the authority, sealed for the root key.
+    The key set's cutoffs apply too, since they may come from a clock that was ahead of this one.
     """
     authorities, admin_directory = load_authorities(pool_directory), pool_directory / ADMIN_DIRECTORY_NAME
+    root_key_path = root_key_path or get_root_key_path(admin_directory)
+    authorities = authorities._replace(cutoffs=merge_cutoffs(authorities.cutoffs, read_key_set_cutoffs(root_key_path)))
     if chain is None and (admin_directory / CREDENTIALS_FILE_NAME).exists():
         chain = load_credentials(admin_directory).trust_root.chain
     if chain is None or (certificate := (key_set := chain.key_set.message).api_authority) is None:
         return authorities
     if is_current_authority(authorities.api, certificate):
         return authorities
-    root_key = read_root_key(root_key_path or get_root_key_path(admin_directory))
+    root_key = read_root_key(root_key_path)
     if root_key and (pem := root_key.find_keys(chain).unseal_secrets(key_set.sealed_secrets).api_authority):
         return authorities._replace(api=KeyPair.decode_pem(pem.encode(), root_key.path))
     raise CoframeError(
