@@ -12,9 +12,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
 - A host that rewrites a slot faster than another node's watch can get [a second draw](one-host-knows-audit-seeds.md) from that node.
 - A site that restarts between its [late audit](../late-audits.md) and the next report cannot repeat it, so a rollback in that time costs it the offense.
-- After a restore from a backup that precedes a timeout, no node has that delta, so its late audit cannot pass and the site keeps the offense. The site has the payload, but a late audit has no request for it. Seen.
-- A host that overwrites a passed late audit's record before the round closes leaves the site with the offense.
-- A late audit needs two of the regions that its round had. After a growth from three regions to five and the loss of two old ones, a site waited for two openings, missed a round and kept the offense. Seen.
 - A timeout that no second region confirms, and an audit that an abort or a restart of all nodes ends, leave no [audit owed](../late-audits.md). A forger that could cause one would have a free draw.
 - A node whose only error is a wrong export of its sum could get its partner named as wrong.
 - Sampled logs can score a new episode whose near copy they have trained on. The check for flipped signs was tried on one real task only.

@@ -206,9 +206,12 @@ class SimulatedPool:
 
     def shrink_key_set(self, node_count: int) -> None:
         """Revoke the keys of the higher nodes, as `pool remove-node` does while they still serve."""
-        change = KeySetChange(node_count=node_count)
+        self.change_key_set(KeySetChange(node_count=node_count))
+
+    def change_key_set(self, change: KeySetChange) -> None:
+        """All nodes and clients adopt the new chain at once."""
         chain = build_next_chain(self.trust_root.chain, _get_private_keys("root"), change)
-        self.trust_root = self.trust_root.adopt_chain(chain)
+        self.trust_root, node_count = self.trust_root.adopt_chain(chain), len(chain.key_set.message.nodes)
         for index, keys in enumerate(self.node_keys):
             keys.adopt_keys(self.trust_root, self._private_keys[index] if index < node_count else None)
 
@@ -229,7 +232,7 @@ class SimulatedPool:
             administrator=self.administrator,
             initial_last_round=0,
             keys=self.node_keys[node_index],
-            key_store=None,
+            key_store=SimpleNamespace(refresh_keys=partial(asyncio.sleep, 0)),  # ``keys`` is always current.
             seen_changes=self.seen_change_files[node_index],
             peer_token="",
             api_ssl_context=None,

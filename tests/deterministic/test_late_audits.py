@@ -13,12 +13,14 @@ from coframe.client.transport import PoolClient
 from coframe.node.api import late_audit_routes
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds.timer import RoundTimer
+from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.challenges import SecretProofs
 from coframe.protocol.encoding import FORMAT_VERSION, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.key_changes import KeySetChange
 from coframe.protocol.late_audits import LATE_ANSWERS_PATH, LateAnswers, LateAuditStatus
 from coframe.protocol.members import Standing
 from coframe.protocol.rounds import Refusal, RoundReport
@@ -26,6 +28,7 @@ from coframe.protocol.standings import ROUND_TIMEOUT_ALLOWANCE
 from tests.deterministic import sites
 from tests.deterministic.checker import Checker
 from tests.deterministic.loop import PROCESS, Process
+from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.nodes import SimulatedPool
 from tests.deterministic.scenario import Behavior, Scenario
 from tests.deterministic.schedule import run_scenario, start_pool
@@ -241,3 +244,76 @@ def test_wrong_node_behind_a_load_balancer_does_not_end_a_late_audit(monkeypatch
     drop_answers(monkeypatch, "honest0", 0, last_round=1)
     reports = run_rounds((Behavior.HONEST,) * 2, 3)
     assert "honest0" in reports[0].standings and reports[-1].standings == {}
+
+
+class KeptOffenseError(Exception):
+    pass
+
+
+def run_late_audit_with_fault(
+    monkeypatch: pytest.MonkeyPatch, inject_fault: Callable[[SimulatedPool], Awaitable[None]], is_after_pass: bool
+) -> None:
+    """Inject the fault before or after the late audit of round 1. Raise unless round 3's report has no offense."""
+    pools: list[SimulatedPool] = []
+    standings: dict[str, Standing] = {}
+
+    async def complete_with_fault(*arguments) -> bool:
+        has_passed = is_after_pass and await complete_late_audit(*arguments)
+        assert has_passed == is_after_pass
+        await Process("fault", 4).start_task(inject_fault(pools.pop()))
+        return has_passed or await complete_late_audit(*arguments)
+
+    async def run_pool(pool: SimulatedPool, scenario: Scenario) -> None:
+        pools.append(pool)
+        checker, _ = await start_pool(pool, scenario, 3)
+        assert await poll_until(lambda: 3 in checker.reports, 3 * ROUND_TIMEOUT_S)
+        assert not pools and checker.reports[1].standings["honest0"].timeout_round == 1
+        standings.update(checker.reports[3].standings)
+
+    monkeypatch.setattr(sites, "complete_late_audit", complete_with_fault)
+    drop_answers(monkeypatch, "honest0", 0, last_round=1)
+    scenario = Scenario("", len(REGIONS), 1, FORMAT_VERSION, POLICY, (Behavior.HONEST,) * 3, (), regions=REGIONS)
+    if (violation := run_scenario(World(0, len(REGIONS)), scenario, run_pool).violation) is not None:
+        raise violation
+    if "honest0" in standings:
+        raise KeptOffenseError(standings)
+
+
+@pytest.mark.xfail(strict=True, raises=KeptOffenseError, reason="late-audit-keeps-offense: no node has the delta")
+def test_late_audit_passes_after_the_nodes_have_lost_the_delta(monkeypatch):
+    async def delete_payloads(pool: SimulatedPool) -> None:
+        """As a restore from a backup that precedes round 1 does."""
+        for host in pool.world.nodes:
+            host.disk = {blob: data for blob, data in host.disk.items() if blob.kind is not BlobKind.SUBMISSION}
+
+    run_late_audit_with_fault(monkeypatch, delete_payloads, is_after_pass=False)
+
+
+@pytest.mark.xfail(strict=True, raises=KeptOffenseError, reason="late-audit-keeps-offense: one record has the pass")
+def test_host_that_overwrites_a_passed_late_audit_cannot_keep_the_charge(monkeypatch):
+    async def overwrite_record(pool: SimulatedPool) -> None:
+        await SimulatedMetadataStore(pool.etcd, 4).transact({}, {LATE_AUDIT_PREFIX + "honest0": b""})
+
+    run_late_audit_with_fault(monkeypatch, overwrite_record, is_after_pass=True)
+
+
+def grow_and_stop_nodes(stopped_indices: tuple[int, ...]) -> Callable[[SimulatedPool], Awaitable[None]]:
+    async def inject_fault(pool: SimulatedPool) -> None:
+        for index in (1, 3):  # They stand for new nodes.
+            pool.node_keys[index].region_secrets.clear()
+        pool.change_key_set(KeySetChange(regions={1: "d", 3: "e"}))
+        for index in stopped_indices:
+            pool.world.nodes[index].is_running = False
+            for name in pool.worker_names:
+                pool.kill_worker(index, name)
+
+    return inject_fault
+
+
+def test_late_audit_passes_after_a_growth_and_the_loss_of_the_new_regions(monkeypatch):
+    run_late_audit_with_fault(monkeypatch, grow_and_stop_nodes((1, 3)), is_after_pass=False)
+
+
+@pytest.mark.xfail(strict=True, raises=KeptOffenseError, reason="late-audit-keeps-offense: a region key is missing")
+def test_late_audit_passes_after_a_growth_and_the_loss_of_two_earlier_regions(monkeypatch):
+    run_late_audit_with_fault(monkeypatch, grow_and_stop_nodes((0, 2)), is_after_pass=False)

@@ -8,14 +8,16 @@ from itertools import count
 
 from msgspec.structs import replace
 
+from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Durability, Witness
 from coframe.node.recovery import finality, silence
-from coframe.protocol.administration import ORGANIZATIONS_PATH
+from coframe.protocol.administration import ADOPTIONS_PATH, ORGANIZATIONS_PATH, Adoption, ChangeProof
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import decode_message
-from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.encoding import decode_message, hash_message
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.key_changes import KeySetChange
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Discontinuity
@@ -240,7 +242,15 @@ class RecoverySchedule:
     async def _enroll(self, client: PoolClient, name: str | None = None) -> RestartableSite:
         name = name or f"site{len(self._sites)}"
         self._sites.append(site := RestartableSite(self._pool, self._checker, name, f"key{next(self._key_numbers)}"))
-        await client.put_members([Member(name, public_key=get_key(site.key_name).public_key)])
+        try:
+            await client.put_members([Member(name, public_key=get_key(site.key_name).public_key)])
+        except RefusalError as error:
+            # The retry of a committed request must not undo a concurrent reissue. Any other refusal is a violation.
+            stored_key = {item.name: item.public_key for item in await client.list_members()}.get(name)
+            other_keys = [get_key(item.key_name).public_key for item in self._sites if item is not site]
+            is_own_key = error.reason is Reason.CONFLICT and error.message.endswith(f"registered for {name!r}")
+            if not (is_own_key and stored_key in other_keys):
+                raise
         return site
 
     async def _reissue(self, client: PoolClient, is_stopped: bool = False) -> RestartableSite:
@@ -291,6 +301,17 @@ class RecoverySchedule:
         known_count = len(self._checker.discontinuities)
         while not self._checker.state.is_serving and len(self._checker.discontinuities) == known_count:
             await self._sign_discontinuity(client, has_no_other_disks)
+        may_need_adoption = (
+            len(self._checker.discontinuities) > known_count and self._pool.trust_root.region_threshold > 1
+        )
+        if may_need_adoption and (await fetch_recovery_status(client)).lacks_revisions:
+            await self._adopt_state(client)  # `pool reconcile` asks for it on the same condition.
+
+    async def _adopt_state(self, client: PoolClient) -> None:
+        """Act as ``coframe pool adopt`` does."""
+        adoption = Adoption(self._pool.trust_root.trust_version, self._world.random.randbytes(32).hex())
+        proof = await client.request("POST", ADOPTIONS_PATH, ChangeProof, get_signer("root").sign_message(adoption))
+        self._pool.change_key_set(KeySetChange(anchor_hash=hash_message(proof.anchor)))
 
     async def _admit_all_sites(self, client: PoolClient) -> list[RestartableSite]:
         """Return the sites whose keys the pool has."""

@@ -35,7 +35,7 @@ from tests.deterministic.loop import Process
 from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.nodes import get_key, get_signer
 from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
-from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
+from tests.deterministic.recovery.scenario import DiskLoss, Moment, RecoveryScenario
 from tests.deterministic.recovery.schedule import SHORT_SILENCE, RecoverySchedule
 from tests.deterministic.recovery.sites import RestartableSite
 from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior, list_variants
@@ -347,6 +347,29 @@ class Script(RecoverySchedule):
         self._sites[2].stop()
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
         await self._require_wait_for("site2", present_indices=(0, 1))
+
+    async def restore_before_an_appointment_that_no_witness_stored(self) -> None:
+        """The restart gives the revoked sites a promise of the appointment's era. The restore loses its only entry."""
+        await self.publish_revisions()
+        await self._start_command(self._revoke_all)
+        await asyncio.sleep(5)
+        snapshot = take_snapshot(self._pool)
+        await self._start_command(self._enroll)
+        await self._wait_for_moment(Moment("witnesses_appointed", 0, 0))
+        self._sites[2].stop()
+        self.restart_nodes()
+        await self.wait_until(lambda: self._sites[0].log_file.log.promise.message.epoch.era == 2)
+        assert all(site.log_file.log.head.message.epoch.era == 1 for site in self._sites)
+        self.restart_nodes(DiskLoss.RESTORE, snapshot)
+        self._sites[2].start()
+        self._start_command(self._wait_for_service)
+        if not await poll_until(lambda: self._checker.state.is_serving, 30):
+            status = await self._reader.start_task(fetch_recovery_status(create_client(self._pool, "admin")))
+            assert (status.missing_site_count, status.pending_sites, status.needs_administrator) == (1, (), False)
+            assert "Start the nodes from their newest disks" in describe_recovery(status)
+            await self._start_command(self._sign_discontinuity)
+            await self.publish_revisions((2,))
+            raise StallError(f"the pool needed a discontinuity, although every member had answered: {status}")
 
     async def roll_back_before_a_reissue(self) -> None:
         """The new holder alone must make nothing final, since the previous one and site0 resume the snapshot."""
@@ -913,9 +936,12 @@ def test_site_repeats_a_rotation_whose_key_the_disks_list_as_used(seed):
 
 
 def test_rollback_after_a_discontinuity_ignores_the_best_revision_that_it_has_abandoned():
-    """No round opens afterward until `pool adopt`, which the simulated administrator does not run."""
-    violation = run_schedule(500901725).violation
-    assert violation is None or str(violation).startswith("progress: no revision after round")
+    assert run_schedule(500901725).violation is None
+
+
+@pytest.mark.xfail(strict=True, raises=StallError, reason="promise-outlives-its-era: nobody has that era's log")
+def test_restore_before_an_unstored_appointment_resumes_once_every_member_has_answered():
+    run_script(Script.restore_before_an_appointment_that_no_witness_stored)
 
 
 @pytest.mark.parametrize("seed", [500200492, 500212461])

@@ -198,6 +198,8 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
         cause = f"No round opens, and any new revision is withheld, until the pool's log is stored by {sites}"
         loss = "replaces them as witnesses and keeps every revision"
     remedy = f"Have {'any site among ' * status.has_pending_administrator}them start `coframe site run`"
+    if status.state == "recovering" and not status.pending_sites:
+        remedy = "Start the nodes from their newest disks, or start any site that was enrolled later"
     if status.state == "recovering" and status.awaits_all_members:
         remedy += (
             "; one that has yet to join must run `coframe site join` (0.6.0 or later), and an administrator "
