@@ -40,7 +40,7 @@ from coframe.replay.pool_history import fetch_history
 from tests.node.node_keys import load_node_keys
 from tests.support.commands import invoke_command
 from tests.support.pool import PoolFixture
-from tests.support.waiting import wait_for_log
+from tests.support.waiting import TIMEOUT_S, wait_for_log
 
 REGIONS = ("a", "a", "b")
 ONE_REGION = "valid keys of 1 region, expected 2"
@@ -227,7 +227,7 @@ async def test_recovering_pool_refuses_an_uploaded_log_that_one_region_has_signe
     await pool.wait_for_recovery(["s"])
     segment = LogSegment(pool.sign_as_thief(forged.log_head), (forged.entry,))
     with pytest.raises(RefusalError, match=ONE_REGION):
-        await pool.sites["s"].pool.request("POST", LOG_UPLOAD_PATH, object, segment)
+        await asyncio.wait_for(pool.sites["s"].pool.request("POST", LOG_UPLOAD_PATH, object, segment), TIMEOUT_S)
     pool.connect_witnesses("s")
     await pool.wait_for_recovery()
     assert (await pool.run_round(2))[0].revision == 2
