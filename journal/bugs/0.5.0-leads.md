@@ -6,6 +6,8 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 - A [competing chain](key-sets-in-a-recovery.md) with a later root is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
 - The offline copy of `pool/` that the manual asks for has a log. If 0.5.0 wrote it, it counts as an [original](enrollment-missing-from-log.md), also as the source of a restore.
+- A restore that is killed between its two claims leaves [two originals](restore-leaves-two-originals.md) until it is repeated. Seen. It also reads the source's log before it copies the blobs, so its output lacks what a running pool lets the source acknowledge meanwhile.
+- One refused request for an older round copy ends a site's whole download, the newest round included.
 - A recovering production pool with an uncertified node adopts a trial restore's chain from a shared root key file.
 - An administrator who is known only from an adopted log that is not final is not among `unstored_administrators`. A fork would need a second rollback.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.

@@ -245,6 +245,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [key-sets-in-a-recovery](key-sets-in-a-recovery.md) |
 | A lead, or a find in or during a fix | fixed | [abandoned-best-revision-crashes-recovery](abandoned-best-revision-crashes-recovery.md) |
 | A lead, or a find in or during a fix | fixed | [restore-leaves-two-originals](restore-leaves-two-originals.md) |
+| A lead, or a find in or during a fix | fixed | [repeated-restore-advises-override](repeated-restore-advises-override.md) |
 | A lead, or a find in or during a fix | fixed | [second-administrators-copy-names-no-remedy](second-administrators-copy-names-no-remedy.md) |
 | A lead, or a find in or during a fix | fixed | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
 | A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |

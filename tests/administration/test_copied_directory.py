@@ -105,9 +105,10 @@ async def test_second_restore_from_the_same_directory_does_not_answer_for_the_ad
     await write_backup(pool.administrator, tmp_path / "backup")
     await pool.cluster.stop()
     for name in ("first", "second"):
-        await asyncio.to_thread(
+        output = await asyncio.to_thread(
             invoke_command, "pool", "restore", tmp_path / "backup", pool.directory, "-o", tmp_path / name
         )
+    assert "an earlier restore's output. Only if that is lost" in output
     directories = pool.admin_directory, tmp_path / "first/admin", tmp_path / "second/admin"
     assert [is_original(path, pool.credentials.identity) for path in directories] == [False, True, False]
     async with PoolFixture(tmp_path / "second", 1, starts_witness=False) as restored:

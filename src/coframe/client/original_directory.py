@@ -76,7 +76,7 @@ def require_original(directory: Path, identity: PoolIdentity, is_storing: bool) 
     if not resolve_original(directory, identity):
         raise CopiedDirectoryError(
             f"{directory} is a copy of the administrator's directory, was the source of a restore, or its files' owner "
-            "or mode has changed, so it may lack log entries of the original. Use the original, which after a restore "
-            "is in the output. If that is lost, was moved or is of a trial, keep only the copy with this pool's newest "
-            "log, and run `coframe pool reconcile --no-other-copies` with write access to it"
+            "or mode has changed, so it may lack log entries of the original. Use the original, which the first "
+            "restore from it leaves in its output. If that is lost, was moved or is of a trial, keep only the copy "
+            "with this pool's newest log, and run `coframe pool reconcile --no-other-copies` with write access to it"
         )

@@ -69,6 +69,10 @@ def restore_backup(
             "run `coframe pool reconcile --no-other-copies` with the latter."
         )
     else:
-        click.echo(f"{admin_directory} is a copy. Unless the original answers the recovery, add --no-other-copies.")
+        click.echo(
+            f"{admin_directory} is a copy, so also run `coframe pool reconcile` with the original, which may be in an "
+            f"earlier restore's output. Only if that is lost, and {pool_directory / 'admin'} is its newest copy, add "
+            "--no-other-copies: an older copy can fork the chain."
+        )
     click.echo("Stop every old node for good, start the new ones at the same addresses, then run:")
     click.echo(f"  coframe pool reconcile --credentials {shlex.quote(str(admin_directory))}")
