@@ -61,6 +61,7 @@ COMMON_PATTERNS = (
     "etcd/owner*.json",
     "metrics/*",
     "round-index-v2.sqlite*",
+    "seen-changes.json",
 )
 SNAPSHOT_PATTERNS = ("state/member/snap/*.snap", "previous/member/snap/*.snap")
 FILE_PATTERNS = {
