@@ -114,6 +114,7 @@ class Operator:
             await self._start_cluster()
             options = ["--no-other-copies"] * bool(self.offline_directory)
             await self.run_program("pool", "reconcile", "--wait-s", STEP_TIMEOUT_S - 60, *options)
+            await self.pool.sites["a"].pool.get_round(0, wait_ms=1000)  # A daemon's poll reports its release.
         elif name in NODE_COMMANDS:
             if name in ("replace-node", "move-node"):
                 self.cluster.kill_node(index)
