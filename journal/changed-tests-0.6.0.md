@@ -10,9 +10,11 @@ A model that wrote none of the product's changes traced each failure of the full
 | `test_single_node_rebuilds_the_roster_that_the_open_round_wrote` | It read the status before the recovery had installed the log, which rebuilds the roster. With a delay of 3 s before that step, it failed. | It waits until the pool awaits the sites, and passes with that delay. |
 | `test_suspension_in_the_newest_round_is_recovered` | It waits for a final entry, and a sole site that is suspended before its appointment never becomes a witness. We inferred this from the site's log, which lacked the second upload that follows an appointment. | It waits for the appointment before the round. |
 | `test_commands_work_after_each_of_two_restores_that_lost_a_roster_and_a_configuration` | A restored pool now [withholds its record](bugs/restored-disks-serve-abandoned-record.md) from sites until it resumes. The test's site retried for ever. | It requires that refusal, and gives the site the record that the administrator reads. |
-| `test_a_lost_delta_and_a_lost_report_do_not_block_a_removal` | The site returned the lost delta. | The site keeps no rounds. |
+| `test_a_lost_delta_and_a_lost_report_do_not_block_a_removal`, `test_wrong_archive_counts_no_evicted_blob_as_lost` | The site returned the delta, in a race with the assertion. | The site keeps no rounds. |
 | `test_a_founder_whose_foundings_others_keep_ending_gets_the_long_timeout` | Its mock never ran the coroutine that now calls `complete_founding`. | The mock awaits it. |
 | `test_each_metadata_key_is_logged_or_declared_disposable` | The barriers' keys were not declared. | They are disposable, since only a running request compares them. |
+| `test_table_lists_every_signed_endpoint` | The table lacked the barrier's endpoint. | It is listed, and so tested with each role. |
+| `test_one_damaged_file_changes_no_signed_message` | It did not know `seen-changes.json`. | The long form also damages that file. |
 | `test_maintenance_status` | The documented vector lacked two new fields. | It has them, and the test also reads the earlier vector. |
 
 ## Restored tests
@@ -24,6 +26,8 @@ A model that wrote none of the product's changes traced each failure of the full
 | Live rounds of version 5 in `test_site_anonymity.py` | Each test runs in versions 5 and 6. |
 | A recovering pool's refusal of a log that one region has signed | `test_recovering_pool_refuses_an_uploaded_log_that_one_region_has_signed` |
 | The list of a local run's skips | Each run ends with their reasons. |
+
+Without the check of the uploaded log's signatures, and without that of a version 2 acceptance, the new tests of each fail. The two new tests of etcd had no such check.
 
 The [eight points](changed-tests-0.5.0.md#still-weaker) of 0.5.0:
 

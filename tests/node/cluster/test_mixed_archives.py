@@ -136,6 +136,7 @@ async def test_wrong_archive_counts_no_evicted_blob_as_lost(pool_path, tmp_path,
         await wait_for_statuses(range(3), lambda status: not status.pending_round_count)
         data = max((path.read_bytes() for path in (tmp_path / "archive/v1/1/submission").iterdir()), key=len)
         blob = describe_blob(BlobKind.SUBMISSION, 1, data)
+        pool.remove_kept_rounds()  # After the restart of all nodes, the site would return that blob.
         await restart_nodes(wrong_nodes, wrong_storage)
         statuses = await wait_for_statuses(
             wrong_nodes, lambda status: status.lost_count or "archive" in (status.last_error or "")
