@@ -11,6 +11,6 @@ It printed "Unless the original answers the recovery, add --no-other-copies", an
 
 **Fix.** The restore names all three, and the manual allows the option only if the original is lost. The option remains the operator's statement, which no program can check.
 
-**Cost.** None.
+**Cost.** None. With the first output's `admin/`, the same case waits for the second site.
 
 **Test.** `tests/administration/test_copied_directory.py::test_second_restore_from_the_same_directory_does_not_answer_for_the_administrator`

@@ -18,6 +18,7 @@ import pytest
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
+from coframe.cli.pool.upgrade_check import find_outdated_programs
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook
@@ -138,6 +139,12 @@ class Operator:
         async with PoolClient(load_credentials(self.directory / "admin"), ClientOptions(retry_timeout_s=90)) as client:
             yield client
 
+    async def report_site_release(self) -> None:
+        """A backup has no site's release. A daemon reports it in each wait for a round, but this site is no daemon."""
+        async with asyncio.timeout(STEP_TIMEOUT_S), self.connect() as client:
+            while (await find_outdated_programs(client)).sites:
+                await self.pool.sites["a"].pool.get_round(wait_ms=1)
+
     async def publish_round(self) -> list[str]:
         """Return the hashes of all revisions."""
         async with asyncio.timeout(STEP_TIMEOUT_S), self.connect() as client:
@@ -169,6 +176,8 @@ async def test_pool_publishes_and_replays_after_two_commands(tmp_path: Path, fir
         assert await operator.run_command(first)
         if random.Random(f"{first} {second} {root_key_copy}").random() < 0.5:
             hashes = await operator.publish_round()
+        if (first, second) == ("restore", "upgrade"):
+            await operator.report_site_release()
         if root_key_copy == "offline":
             operator.offline_directory = tmp_path / "offline"
             operator.root_key_path = tmp_path / "offline-root-key.json"
