@@ -15,7 +15,10 @@ A model that wrote none of the product's changes traced each failure of the full
 | `test_each_metadata_key_is_logged_or_declared_disposable` | The barriers' keys were not declared. | They are disposable, since only a running request compares them. |
 | `test_table_lists_every_signed_endpoint` | The table lacked the barrier's endpoint. | It is listed, and so tested with each role. |
 | `test_one_damaged_file_changes_no_signed_message` | It did not know `seen-changes.json`. | The long form also damages that file. |
+| `test_forced_election_replaces_a_healthy_leader_unless_its_term_is_old` | The chosen follower could lack the last write, and then gets no vote. Behind a link of 300 ms it lost three elections of three. | It first reads through that follower, which then won all three. |
 | `test_maintenance_status` | The documented vector lacked two new fields. | It has them, and the test also reads the earlier vector. |
+
+`test_overview_shows_lost_blobs_and_a_full_disk` had not failed, but its sites could return the deltas too, and now keep none.
 
 ## Restored tests
 
@@ -50,3 +53,5 @@ The archive `v5` covered one node, one backup and a bundle of one round. These t
 - One node and its site are killed at every 16th durable step of their upgrade.
 - A restore across the upgrade, an unused pool directory, and a site's limits and held-out episodes.
 - Bundles with reverts, fills and two growths, whose rules version 6 has changed.
+
+On a fresh clone, `make demo` passed. So did `coframe demo` outside the checkout, from a wheel and from a git URL. `make test` on two cores was not run again.

@@ -234,7 +234,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 68 | open | [kubernetes](../kubernetes.md) |
 | known 69 | fixed: `tests/test_known_issues.py` |  |
 | known 70 | fixed | [old-node-copy-gets-no-chain](old-node-copy-gets-no-chain.md) |
-| known 71 | open; two more races of tests are fixed | [intermittent-tests](intermittent-tests.md), [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
+| known 71 | open; four more races of tests are fixed | [intermittent-tests](intermittent-tests.md), [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
 | known 72 | open | [nondeterministic-tests](nondeterministic-tests.md) |
 | known 73 | fixed in part | [witness-enrollments](../witness-enrollments.md) |
 | known 74 | open | [promise-check](../promise-check.md) |

@@ -126,6 +126,7 @@ def test_overview_shows_lost_blobs_and_a_full_disk(tmp_path: Path, browser: Chro
         pool.cluster.kill_node(0)
         node = pool.cluster.get_node_directory(0)
         shutil.rmtree(get_submission_directory(node.blobs_directory))
+        pool.fixture.remove_kept_rounds()
         settings = read_settings(node.path)
         save_settings(node.path, replace(settings, storage=replace(settings.storage, capacity_bytes=1000)))
         pool.cluster.start_node(0)

@@ -94,6 +94,7 @@ async def test_forced_election_replaces_a_healthy_leader_unless_its_term_is_old(
             ssl_context = cluster.get_node_directory(node_index).create_node_client_context()
             endpoint = RpcEndpoint("etcd", cluster.settings.nodes[node_index].etcd_peer_url)
             async with create_session(ssl_context) as session, cluster.open_gateway(node_index) as gateway:
+                assert await cluster.read_record(node_index, "key") == b"value"  # A member that lags gets no vote.
                 await force_election(session, endpoint, await gateway.fetch_member_status(), term)
 
         await request_election(first)
