@@ -61,12 +61,15 @@ COMMON_PATTERNS = (
     "etcd/owner*.json",
     "metrics/*",
     "round-index-v2.sqlite*",
-    "seen-changes.json",
 )
 SNAPSHOT_PATTERNS = ("state/member/snap/*.snap", "previous/member/snap/*.snap")
 FILE_PATTERNS = {
     1: (*COMMON_PATTERNS, *(f"metadata.sqlite{suffix}" for suffix in ("", "-wal", "-shm", "-revision"))),
-    3: (*COMMON_PATTERNS, *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS))),
+    3: (
+        *COMMON_PATTERNS,
+        "seen-changes.json",
+        *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS)),
+    ),
 }
 # Files that exist only briefly, or after a crash. A case first creates them as copies: {target: source}.
 LEFTOVER_PATTERNS = ("*.tmp", "*.snap.db", "etcd/discarded-*", "etcd/extraction/*", "etcd/retained-*")
