@@ -56,6 +56,7 @@ class Operator:
     def __init__(self, pool: KeyPool) -> None:
         self.pool, self.directory, self.root_key_path = pool, pool.directory, pool.root_key_path
         self.offline_directory: Path | None = None
+        self._has_rotated_root = False
         self.cluster, self.root_directory = pool.cluster, pool.directory.parent
         self._output_directories = (self.root_directory / f"output-{index}" for index in itertools.count())
         self._hidden_widths = itertools.count(MODEL.hidden_width + 64, 64)
@@ -114,7 +115,14 @@ class Operator:
             self.directory = output_directory
             await self._start_cluster()
             options = ["--no-other-copies"] * bool(self.offline_directory)
-            await self.run_program("pool", "reconcile", "--wait-s", STEP_TIMEOUT_S - 60, *options)
+            reconcile_arguments = "pool", "reconcile", "--wait-s", STEP_TIMEOUT_S - 60, *options
+            if self.offline_directory and self._has_rotated_root:  # The latest ``admin/`` has the new root.
+                with pytest.raises(RefusedCommandError, match="lacks the key of root 2"):
+                    await self.run_program(*reconcile_arguments)
+                self.root_key_path = self.pool.root_key_path
+            await self.run_program(*reconcile_arguments)
+        elif name == "rotate-root-key":
+            self._has_rotated_root = True
             await self.pool.sites["a"].pool.get_round(0, wait_ms=1000)  # A daemon's poll reports its release.
         elif name in NODE_COMMANDS:
             if name in ("replace-node", "move-node"):
