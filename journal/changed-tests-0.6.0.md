@@ -55,3 +55,9 @@ The archive `v5` covered one node, one backup and a bundle of one round. These t
 - Bundles with reverts, fills and two growths, whose rules version 6 has changed.
 
 On a fresh clone, `make demo` passed. So did `coframe demo` outside the checkout, from a wheel and from a git URL. `make test` on two cores was not run again.
+
+## Pairs of commands
+
+`test_command_pairs.py` has 336 cases: each ordered pair of 14 commands, and those whose second takes the root key again with an offline copy from before the first. CI runs three. The first 245 of a full run on 02345281, and the 50 with a restore after 34692f42, found no bug.
+Three cases failed for the test's own faults. Its site did not report its release after a restore, as a daemon does. And `restore` and `replace-node` need no root key, so it is their next step that refuses an outdated one; the test now requires that refusal, and then uses the current key.
+It takes any text on the standard error for a cause, and accepts any refusal with the offline copy.

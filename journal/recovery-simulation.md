@@ -107,7 +107,8 @@ These ran with `--profile recovery` after [those steps](bugs/abandoned-rotation-
 | Recovery | 500910000 | 1,500 | 56e1ecb4 | None |
 | Recovery | 500920000 | 7,000 | 4d4aecf7 to 2aa54773, the newest for each 1,000 | The three below |
 | Regions | 250031000 | 2,000 | 18fe1714 | [One false accusation](bugs/repeated-plan-names-partner.md) |
-| Regions | 250100000 | 6,000 | 4d4aecf7 to d5333a69 | None |
+| Recovery | 500960000 | 1,500 | cce78096, before its last rebase | None |
+| Regions | 250100000 | 7,000 | 4d4aecf7 to 2aa54773 | None |
 | Rounds | 41000 | 6,000 | 18fe1714 | None |
 
 A recovery schedule takes about 2 core-seconds, so three searches of 20,000 need about 35 core-hours. They have not run.

@@ -115,24 +115,26 @@ class Operator:
             self.directory = output_directory
             await self._start_cluster()
             options = ["--no-other-copies"] * bool(self.offline_directory)
-            reconcile_arguments = "pool", "reconcile", "--wait-s", STEP_TIMEOUT_S - 60, *options
-            if self.offline_directory and self._has_rotated_root:  # The latest ``admin/`` has the new root.
-                with pytest.raises(RefusedCommandError, match="lacks the key of root 2"):
-                    await self.run_program(*reconcile_arguments)
-                self.root_key_path = self.pool.root_key_path
-            await self.run_program(*reconcile_arguments)
+            await self._certify_nodes("reconcile", "--wait-s", STEP_TIMEOUT_S - 60, *options)
         elif name == "rotate-root-key":
             self._has_rotated_root = True
-            await self.pool.sites["a"].pool.get_round(0, wait_ms=1000)  # A daemon's poll reports its release.
         elif name in NODE_COMMANDS:
             if name in ("replace-node", "move-node"):
                 self.cluster.kill_node(index)
                 shutil.rmtree(path := self.cluster.get_node_directory(index).path)
                 output_directory.rename(path)
                 self.cluster.start_node(index)
-            await run_until_first(self._follow_node_set(), self.run_program("pool", "nodes", "--wait"))
+            await run_until_first(self._follow_node_set(), self._certify_nodes("nodes", "--wait"))
             await self.cluster.follow_node_set()
         return True
+
+    async def _certify_nodes(self, *arguments: object) -> None:
+        """``restore`` and ``replace-node`` need no root key, so only this next step refuses an outdated one."""
+        if self.offline_directory and self._has_rotated_root:
+            with pytest.raises(RefusedCommandError, match="lacks the key of root 2"):
+                await self.run_program("pool", *arguments)
+            self.root_key_path = self.pool.root_key_path
+        await self.run_program("pool", *arguments)
 
     async def _start_cluster(self) -> None:
         self.cluster = await self.pool.enter_async_context(LocalCluster(self.directory))
