@@ -164,9 +164,9 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | third operator 1 | fixed | [restore-skips-later-administrator](restore-skips-later-administrator.md) |
 | third operator 2 | fixed | [earlier-release-blocks-founding](earlier-release-blocks-founding.md) |
 | third operator 3 | fixed | [lost-report-blocks-backups](lost-report-blocks-backups.md) |
-| known 1 | fixed | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
+| known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
-| known 3 | fixed | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |
+| known 3 | fixed in part | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |
 | known 4 | fixed | [upgrade-reissues-revision-number](upgrade-reissues-revision-number.md) |
 | known 5 | fixed | [forged-header-of-earlier-release](forged-header-of-earlier-release.md) |
 | known 6 | fixed in part | [small-pools-have-no-slack](small-pools-have-no-slack.md) |

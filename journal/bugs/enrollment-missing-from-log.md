@@ -38,7 +38,7 @@ Earlier disks know only the first one, whose log has neither. The simulator fork
 
 **Cost.** A directory that was moved to another disk, restored from a backup, or changed by `chown -R` needs `--no-other-copies` once: before the first sites, after a discontinuity or a restore, or after an outage of over an hour. Each command reads two more small files.
 
-**Limits.** A disk image of the administrator's machine is the original rolled back, and so a faulty witness. Each writable copy that 0.5.0 has used becomes an original, since nothing tells them apart; the upgrade says to keep one.
+**Limits.** A disk image of the administrator's machine is the original rolled back, and so a faulty witness. Each writable copy that 0.5.0 has used becomes an original, since nothing tells them apart; the upgrade says to keep one. Both stay open, with the expected failure `test_administrator_that_is_rolled_back_with_the_nodes_starts_no_second_chain`.
 
-**Test.** `tests/administration/test_copied_directory.py`, on real nodes, replaces the simulator's expected failure, which has no directories. In `tests/deterministic/recovery/test_scripted_outages.py`: `test_enrollment_that_no_administrator_has_stored_starts_no_second_chain`,
+**Test.** `tests/administration/test_copied_directory.py`, on real nodes, has the copies, since the simulator has no directories. In `tests/deterministic/recovery/test_scripted_outages.py`: `test_enrollment_that_no_administrator_has_stored_starts_no_second_chain`,
 `test_site_is_awaited_once_a_later_command_has_stored_its_enrollment` and `test_administrator_whom_no_earlier_one_has_stored_starts_no_second_chain`.

@@ -465,15 +465,17 @@ class Script(RecoverySchedule):
         self._start_command(self._wait_for_service)
         await self.publish_revisions()
 
-    async def store_an_enrollment_later(self) -> None:
+    async def store_an_enrollment_later(self, rolls_back_administrator: bool = False) -> None:
         await self._start_command(PoolClient.get_member)
-        snapshot = take_snapshot(self._pool)
+        snapshot, earlier_log = take_snapshot(self._pool), self._administrator_log.log
         (await self._reader.start_task(self._enroll(create_client(self._pool, "admin")))).start()
         await asyncio.sleep(10)
         await self._start_command(PoolClient.get_member)
         await self.publish_revisions((2,))
         self._sites[2].stop()
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        if rolls_back_administrator:
+            self._administrator_log.log = earlier_log
         await self._require_wait_for("site2", present_indices=(0, 1))
 
     async def replace_departed_sites(self, has_root_key: bool) -> None:
@@ -842,6 +844,11 @@ def test_join_attempt_with_an_earlier_log_answers_for_a_reissued_site():
 
 def test_site_is_awaited_once_a_later_command_has_stored_its_enrollment():
     run_script(Script.store_an_enrollment_later)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="enrollment-missing-from-log: a disk image is the original")
+def test_administrator_that_is_rolled_back_with_the_nodes_starts_no_second_chain():
+    run_script(partial(Script.store_an_enrollment_later, rolls_back_administrator=True))
 
 
 def test_administrator_whom_no_earlier_one_has_stored_starts_no_second_chain():
