@@ -17,6 +17,7 @@ A model that wrote none of the product's changes traced each failure of the full
 | `test_one_damaged_file_changes_no_signed_message` | It did not know `seen-changes.json`. | The long form also damages that file. |
 | `test_forced_election_replaces_a_healthy_leader_unless_its_term_is_old` | The chosen follower could lack the last write, and then gets no vote. Behind a link of 300 ms it lost three elections of three. | It first reads through that follower, which then won all three. |
 | `test_maintenance_status` | The documented vector lacked two new fields. | It has them, and the test also reads the earlier vector. |
+| `test_printed_commands_lead_from_a_new_pool_to_its_restore` | **The product:** `pool restore` printed a second command, for trials only, in the form of the one to run. | None |
 
 `test_overview_shows_lost_blobs_and_a_full_disk` had not failed, but its sites could return the deltas too, and now keep none.
 
@@ -58,6 +59,6 @@ On a fresh clone, `make demo` passed. So did `coframe demo` outside the checkout
 
 ## Pairs of commands
 
-`test_command_pairs.py` has 336 cases: each ordered pair of 14 commands, and those whose second takes the root key again with an offline copy from before the first. CI runs three. The first 245 of a full run on 02345281, and the 50 with a restore after 34692f42, found no bug.
-Three cases failed for the test's own faults. Its site did not report its release after a restore, as a daemon does. And `restore` and `replace-node` need no root key, so it is their next step that refuses an outdated one; the test now requires that refusal, and then uses the current key.
+`test_command_pairs.py` has 336 cases: each ordered pair of 14 commands, and those whose second takes the root key again with an offline copy from before the first. CI runs three. A full run on 02345281, which took 40 minutes, and the 50 with a restore after 34692f42, found no bug.
+Five cases failed for the test's own faults, and pass now. It did not expect that a second `add-node` asks for `--nodes`. Its site did not report its release after a restore, as a daemon does. And `restore` and `replace-node` need no root key, so it is their next step that refuses an outdated one; the test now requires that refusal, and then uses the current key.
 It takes any text on the standard error for a cause, and accepts any refusal with the offline copy.

@@ -37,6 +37,7 @@ SAMPLE_SIZE = 3
 STEP_TIMEOUT_S = 240
 # With the current root key, only these second commands have nothing to do or cannot work.
 EXPECTED_REFUSALS = {("remove-node", name) for name in ("remove-node", "move-node", "replace-node")}
+EXPECTED_REFUSALS.add(("add-node", "add-node"))  # Without --nodes, it counts as a repetition.
 
 
 def list_cases() -> list[tuple[str, str, str]]:

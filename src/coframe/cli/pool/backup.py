@@ -66,11 +66,11 @@ def restore_backup(
     if is_original(admin_directory := output_directory / "admin", load_credentials(admin_directory).identity):
         click.echo(
             f"{admin_directory} replaces {pool_directory / 'admin'} as the original directory. If this is a trial, "
-            "run `coframe pool reconcile --no-other-copies` with the latter."
+            "run `pool reconcile --no-other-copies` with the latter."
         )
     else:
         click.echo(
-            f"{admin_directory} is a copy, so also run `coframe pool reconcile` with the original, which may be in an "
+            f"{admin_directory} is a copy, so also run `pool reconcile` with the original, which may be in an "
             f"earlier restore's output. Only if that is lost, and {pool_directory / 'admin'} is its newest copy, add "
             "--no-other-copies: an older copy can fork the chain."
         )
