@@ -18,7 +18,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A node whose only error is a wrong export of its sum could get its partner named as wrong.
 - Sampled logs can score a new episode whose near copy they have trained on. The check for flipped signs was tried on one real task only.
 - No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.
-- After `--trust-disk`, a survivor that was unreachable keeps its claim to a current log, and could later found a cluster with one old disk.
 - [Round copies](restore-loses-ended-rounds.md) never ran with more than 32 sites, or with `full`. A returned round that lacks one site's delta keeps `pool status` at a loss. A revoked site cannot return its deltas. A slow site returns its reference delta last, so the first round after a restore can omit it (seen once).
 - Beside one unusual honest site, the review of version 6 [spares a made-up coalition](coalition-penalizes-honest-sites.md) that version 5 penalizes. Seen.
 - Five of 8 honest sites with half the contrast raised the error in 15 of 15 rounds, and `pool explain` had no known cause. In larger pools, [a growth or a recipe change](../long-runs.md#results) can raise it by 0.02 for a round. Seen.
@@ -45,7 +44,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A join that is interrupted after it has stored the log may be unable to answer a recovery.
 - After one wrong refusal, each retry of an answer starts at offset 0. On a full disk, the copy after a growth leaves a partial `best-weights.bin`.
 - While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
-- `--trust-disk` on old disks can reuse an epoch's number, so a returning member might never stop.
 - An S3 object that is uploaded again and again counts as the store's outage, and stalls the buffer's refill. `pool upgrade` names no auditor of 0.5.0, whose `--follow` then stops cosigning. Both seen.
 
 ## Access and messages

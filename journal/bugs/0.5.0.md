@@ -310,6 +310,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |
+| A lead, or a find in or during a fix | fixed | [override-reuses-epoch](override-reuses-epoch.md) |
 | A lead, or a find in or during a fix | fixed in part | [superseded-survivor-loses-deltas](superseded-survivor-loses-deltas.md) |
 | A lead, or a find in or during a fix | fixed in part | [other-task-resembles-flipped-sign](other-task-resembles-flipped-sign.md) |
 | A lead, or a find in or during a fix | open | [public-episodes-stall-small-pool](public-episodes-stall-small-pool.md) |

@@ -14,6 +14,16 @@ Then node 2 stopped, and node 1 started from a snapshot. Nodes 0 and 1 founded a
 **Open.** A survivor that meets the old disk before any node of the later epoch sees exactly what it would if `--trust-disk` had never been given. To refuse that founding is to give up [the restart beside an absent node](../restart-beside-absent-node.md).
 The window ends when the survivor restarts or reaches a current node.
 
-**Tests.** `test_absent_node.py::test_a_survivor_from_before_an_override_founds_nothing_with_an_old_disk`, whose case `absent` is the expected failure, and `benchmarks/cases/etcd/superseded_survivor_loses_deltas.py`.
+**A second fix narrows it.** The survivor knows which entries had committed. Once it has had no quorum for 60 s, it withdraws its claim on seeing a voter whose log lacks one of them, and the pool waits for the absent node.
+The loss now needs a snapshot from after the survivor's last write, or the override, its rounds and the rollback within 60 s. A restart with an intact disk needs no operator, as before, however long it takes.
+It costs an old disk that returns after over 60 s beside an absent node: that now needs the absent node or `--trust-disk`. The clock only makes a node wait.
+
+| Option | Why not |
+|---|---|
+| End every claim after a timeout, and delay `--trust-disk` by as long | It closes the window, but safety then rests on a lease. A timeout that outlasts a reboot delays each override by minutes, and a shorter one stops the pool at each reboot beside an absent node. |
+| Refuse a disk that lacks entries at once | The two tests of an old disk beside an absent node require that founding, which is safe without an override. |
+| End the claim after the survivor's own process was suspended | It would pass the expected failure, which pauses the node, and miss a node that is cut off. |
+
+**Tests.** `test_absent_node.py::test_a_survivor_from_before_an_override_founds_nothing_with_an_old_disk`, whose case `absent` is the expected failure, `test_a_survivor_that_was_away_founds_nothing_with_a_disk_that_lacks_its_writes`, and `benchmarks/cases/etcd/superseded_survivor_loses_deltas.py`.
 
 **A case that could no longer fail.** With the withdrawal of claims reverted, `stale_survivor_loses_deltas.py` founded the wrong cluster and still exited 0, because the round copies had since come to return the deltas. Both scripts now count that founding itself.

@@ -6,6 +6,7 @@ import sys
 from contextlib import AsyncExitStack
 from pathlib import Path
 
+from coframe.node.etcd import member as member_module
 from coframe.node.etcd import scrubbing
 from coframe.node.etcd.member import EtcdMember
 from coframe.node.etcd.process import EtcdProcess
@@ -31,4 +32,6 @@ if __name__ == "__main__":
     if "--without-guard" in sys.argv:
         start_member_with_guard, EtcdMember._start_member = EtcdMember._start_member, resume_local_log
     scrubbing.SCRUB_INTERVAL_S = float(os.environ.get("SCRUB_INTERVAL_S", scrubbing.SCRUB_INTERVAL_S))
+    if "OLD_DISK_CLAIM_TIMEOUT_MS" in os.environ:
+        member_module.OLD_DISK_CLAIM_TIMEOUT_MS = int(os.environ["OLD_DISK_CLAIM_TIMEOUT_MS"])
     asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, [], "--trust-disk" in sys.argv)))

@@ -117,6 +117,58 @@ async def test_a_survivor_from_before_an_override_founds_nothing_with_an_old_dis
         assert await read_everywhere(cluster, "record") == {b"value"}
 
 
+async def test_a_survivor_that_was_away_founds_nothing_with_a_disk_that_lacks_its_writes(pool_path, monkeypatch):
+    monkeypatch.setenv("OLD_DISK_CLAIM_TIMEOUT_MS", "0")
+    async with MetadataCluster(pool_path, 3) as cluster:
+        cluster.save_disk(B)
+        cluster.kill_node(C)
+        await wait_for_voter_count(cluster, 2)
+        cluster.kill_node(B)  # With its current disk, B still needs no operator after that timeout.
+        cluster.start_node(B)
+        await cluster.wait_until_ready([A, B])
+        await wait_for_voter_count(cluster, 2)
+        cluster.pause_node(A)
+        cluster.start_node(C, arguments=["--trust-disk"])
+        await cluster.wait_until_ready([B, C])
+        await cluster.create_record(C, "record", b"value")
+        cluster.restore_disk(B)
+        cluster.kill_node(C)
+        cluster.resume_node(A)
+        cluster.start_node(B)
+        with pytest.raises(AssertionError, match=r"nodes \[2\] may have the only current log"):
+            await cluster.wait_until_ready([B], timeout_s=12)
+        cluster.start_node(C)
+        assert await read_everywhere(cluster, "record") == {b"value"}
+
+
+async def restart_nodes_at_once(cluster: MetadataCluster) -> None:
+    for fault in (cluster.pause_node, cluster.kill_node, cluster.start_node):
+        for index in (A, B, C):
+            fault(index)
+    await cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("fault", [MetadataCluster.kill_node, MetadataCluster.pause_node])
+async def test_an_override_on_old_disks_supersedes_the_absent_nodes_later_epochs(pool_path, fault):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        for index in (A, B):
+            cluster.save_disk(index)
+        for _ in range(2):
+            await restart_nodes_at_once(cluster)
+        fault(cluster, C)
+        for index in (A, B):
+            cluster.restore_disk(index)
+        for index in (A, B):
+            cluster.start_node(index, arguments=["--trust-disk"])
+        await cluster.wait_until_ready([A, B])
+        await cluster.create_record(A, "record", b"value")
+        cluster.resume_node(C) if cluster.get_process_id(C) else cluster.start_node(C)
+        assert await cluster.read_record(C, "record") == b"value"
+        await cluster.wait_until_ready()
+        await restart_nodes_at_once(cluster)
+        assert await read_everywhere(cluster, "record") == {b"value"}
+
+
 async def test_a_receipt_survives_an_old_disk_beside_an_absent_node(pool_path):
     async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")

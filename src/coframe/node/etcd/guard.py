@@ -259,6 +259,25 @@ def has_later_log(epoch: int, statuses: Statuses) -> bool:
     )
 
 
+def has_old_voter_disk(node_set: NodeSet, view: VoterView, applied_index: int, statuses: Statuses) -> bool:
+    """Return whether a restarted voter of ``view`` lacks entries up to ``applied_index``, which have committed."""
+    return any(
+        (status.log_epoch or 0, status.log_position.entry_index) < (view.epoch, applied_index)
+        for node, status in zip(node_set.nodes, statuses, strict=True)
+        if status and status.log_position and status.voters is UNSET and node.etcd_peer_url in view.urls
+    )
+
+
+def choose_epoch(statuses: Statuses, unix_time_ms: int) -> int:
+    """Return the epoch of a new cluster.
+
+    If the reachable disks are old, an unreachable node may have later epochs. Their logs would outrank this one's, so
+    the number then also exceeds the time. A wrong clock gives no lower number than the disks alone.
+    """
+    last_epoch = max(status.last_epoch or 0 for status in statuses if status)
+    return 1 + (last_epoch if all(statuses) else max(last_epoch, unix_time_ms))
+
+
 def has_withdrawn_claim(status: MemberStatus | None) -> bool:
     """A joining node only hides its claim, which returns if the attempt fails."""
     return status is not None and status.state == "waiting" and status.voters is UNSET

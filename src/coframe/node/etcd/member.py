@@ -35,9 +35,11 @@ from coframe.node.etcd.guard import (
     VoterView,
     are_connected,
     choose_action,
+    choose_epoch,
     find_reason_to_stop,
     has_later_log,
     has_link,
+    has_old_voter_disk,
     has_override,
     is_omitted_from_founding,
     list_founding_members,
@@ -72,6 +74,7 @@ from coframe.node.recovery.start import build_recovery_records
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.node.state.record_checks import check_records
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata import MAX_STALL_S
 from coframe.storage.metadata.checksums import ChecksumStore
@@ -88,6 +91,9 @@ MAX_SHORT_FOUNDING_COUNT = 2  # The first finds a slow minority, and the second 
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
 # it only after 6 s, or after a restart.
 ANNOUNCEMENT_TIMEOUT_S = 1.0
+# After this long without a quorum, an operator may have started the other nodes with --trust-disk. An old disk could
+# hide that cluster, so a survivor founds none with it. See journal/bugs/superseded-survivor-loses-deltas.md.
+OLD_DISK_CLAIM_TIMEOUT_MS = 60_000
 
 log = structlog.get_logger()
 
@@ -129,6 +135,7 @@ class EtcdMember:
         self._epoch = 0
         self._applied_voters: tuple[VoterView, int] | None = None  # Of the running member, with its Raft index.
         self._quorum_at = 0.0
+        self._quorum_probe_ms = 0  # The Unix time at which the last successful probe started.
         self._quorum_loss = asyncio.Event()
         self._observed_voters: tuple[VoterView, int] | None = None  # Of a member that stopped for a recovery.
         self._is_superseded = False  # Since the member last had a quorum, a node has shown a later epoch's log.
@@ -216,17 +223,27 @@ class EtcdMember:
         options = build_member_options(self._directory, replace(self._settings, etcd=timers), peer_urls, token)
         return run_etcd(self._settings.etcd.executable, options, self._directory.path)
 
+    def _find_reason_to_withdraw(self, statuses: Statuses) -> str | None:
+        if self._surviving_log is None:
+            return None
+        if is_omitted_from_founding(self._settings.node_index, statuses) or has_later_log(self._epoch, statuses):
+            return "the other nodes found a cluster without this one"
+        is_expired = abs(get_unix_time_ms() - self._quorum_probe_ms) >= OLD_DISK_CLAIM_TIMEOUT_MS
+        if is_expired and self._applied_voters is not None:
+            view, applied_index = self._applied_voters
+            if has_old_voter_disk(self._state.node_set, view, applied_index, statuses):
+                return "a voter has an old disk, and may have founded a later cluster while this node had no quorum"
+        return None
+
     async def _wait_for_action(self) -> tuple[Action, Statuses]:
         started_at, previous_reason = time.monotonic(), None
         while True:
             if self._best_log is None and self._directory.initial_records_path.exists():
                 await self._start_waiting()  # The administrator has founded the pool.
             statuses = await self._state.poll_nodes()
-            if self._surviving_log is not None and (
-                is_omitted_from_founding(self._settings.node_index, statuses) or has_later_log(self._epoch, statuses)
-            ):
+            if (withdrawal_reason := self._find_reason_to_withdraw(statuses)) is not None:
                 self._surviving_log, self._state.member = None, replace(self._state.member, voters=UNSET)
-                log.info("etcd_claim_withdrawn", reason="the other nodes found a cluster without this one")
+                log.info("etcd_claim_withdrawn", reason=withdrawal_reason)
                 continue
             action, reason = choose_action(self._settings.node_index, self._state.node_set, statuses)
             problem = self._state.describe_identity_problem() if action is Action.WAIT else None
@@ -335,7 +352,7 @@ class EtcdMember:
             if are_connected(statuses, indices) or time.monotonic() > deadline:
                 break
             await asyncio.sleep(POLL_INTERVAL_S)
-        epoch = 1 + max(status.last_epoch or 0 for status in statuses if status)
+        epoch = choose_epoch(statuses, get_unix_time_ms())
         run_ids = select_founders(self._settings.node_index, self._state.node_set, statuses)
         return Founding(epoch, run_ids, records, list_omitted_survivors(run_ids, statuses))
 
@@ -446,6 +463,7 @@ class EtcdMember:
         self._applied_voters, self._quorum_at, self._is_superseded = None, time.monotonic(), False
         while True:
             state.reads.record_probe_start()
+            probe_ms = get_unix_time_ms()
             status = await probe_status(self._gateway, get_read_timeout_s(state.round_trip_s, timeout_s))
             has_quorum, is_leader = status is not None, status is not None and shows_leadership(status)
             if (has_quorum, is_leader) != (state.member.has_quorum, state.member.is_leader):
@@ -459,7 +477,7 @@ class EtcdMember:
                 self._applied_voters = observed
                 state.member, state.applied_index = replace(state.member, voters=observed[0]), observed[1]
             if has_quorum:
-                self._quorum_at, self._is_superseded = time.monotonic(), False
+                self._quorum_at, self._quorum_probe_ms, self._is_superseded = time.monotonic(), probe_ms, False
                 self._quorum_loss.clear()
                 self._on_caught_up()
                 self._failure_count, self._has_failed, self._founding_count = 0, False, 0
