@@ -119,4 +119,4 @@ No violation was a fork, a backward read or a loss.
 |---|---|---|---|
 | 500921763 | An enrollment fails with `conflict`. | The request committed and its reply was lost. A concurrent command reissued that site, and the pool refused the retry, which would have brought the replaced key back. | The pool is right. The simulated command accepts that one refusal, and only if the pool has the key of another enrollment of that name. |
 | 500922149 | No round opens after a discontinuity. | It abandoned logged revisions in a pool of three regions. `pool reconcile` then asks for `pool adopt`, which the simulated administrator never ran. | It now does, through the real route: once, directly after its discontinuity, and only on the condition on which the command prints that advice. Any other blocked opening is still a violation. The test of seed 500901725 no longer accepts a stall. |
-| 500923092 | The pool does not resume. | [A promise outlives the only log of its era](bugs/promise-outlives-its-era.md). | Open. The simulator is unchanged, and the pool's message is corrected. |
+| 500923092 | The pool does not resume. | [A promise outlives the only log of its era](bugs/promise-outlives-its-era.md). | Fixed in the nodes. The simulator is unchanged. |

@@ -1,16 +1,23 @@
-# A recovery waits for a log that no member has
+# A recovery waited for a log that no member had
 
-**Found by:** the search of recovery schedules, in seed 500923092. It is open.
+**Found by:** the search of recovery schedules, in seed 500923092.
 
 **How it showed.** A pool without witnesses appoints a new site, and all nodes stop before any member has stored that entry. They restart, and a member promises the new epoch. Before that recovery ends, the nodes are replaced by a backup or older disks.
-Every member then answers, and the pool still waits. Its message asked to start "1 more of these sites: none is left".
+Every member then answered, and the pool still waited, until `pool reconcile --abandon-sites`.
 
-**Cause.** The appointment begins an [era](../pool-log.md). A promise of a later era proves that a log of that era has existed, so the recovery waits for that log (`has_newest_era` in `node/recovery/mode.py`). Only the replaced disks had it.
+**Cause.** The appointment begins an [era](../pool-log.md). A promise of a later era proves that a log of that era has existed, so the recovery waited for that log. Only the replaced disks had it.
 
-**What was done.** The message now names the two remedies that keep everything: the newest disks, or a site that was enrolled later. Otherwise `pool reconcile --abandon-sites` resumes the pool. In this case it gives up no final revision, since no witness has stored an entry of that era.
+**Fix.** If the adopted log has no witnesses, the recovery may resume one era after it (`awaits_later_era` in `node/recovery/mode.py`). It awaits every enrolled site and administrator anyway, and an appointment names only sites whose enrollment an administrator has stored.
+So no entry of that era was final. A promise makes nothing final, and the same pool always resumed if nobody had made one. The options were reasoned; the [model](../witness-enrollments.md) has no eras, so it checks only the rule without this wait.
 
-**Not tried.** The pool could resume once every member of the installed log has answered. But an appointment and a discontinuity raise the era alike, and the later log may have witnesses that the installed one does not name.
-The promise is then the only evidence of it besides the administrator's log. That weakens a rule against forks, and needs a run of the [model](../witness-enrollments.md) first.
+| Option | Why it lost or won |
+|---|---|
+| Never wait for an era | An administrator's directory that is rolled back with the nodes lacks a discontinuity. The promise is then its only evidence. |
+| Resume in a still later era | That entry would have no promises. If nobody stored it, it would later outrank final entries of the other disks. |
+| Send the log before each promise | A recovering pool would have to sign the head of a log that nobody has confirmed. |
+| **One era, and only after a log without witnesses** | After a log with witnesses, only a discontinuity begins the next era. Two eras need one too, or two unstored appointments in a row. Both still wait. |
 
-**Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_restore_before_an_unstored_appointment_resumes_once_every_member_has_answered` is a strict expected failure. Before it raises, it requires the new message, and a revision after the discontinuity.
-The search still reports such a seed as a violation.
+**Cost.** A promise no longer reveals a discontinuity of a pool that had no witnesses. That matters only beside [an outdated administrator's directory](enrollment-missing-from-log.md), and only if the promising site stored no later entry.
+
+**Test.** In `tests/deterministic/recovery/test_scripted_outages.py`, `test_restore_before_an_unstored_appointment_resumes_once_every_member_has_answered` was the expected failure. It also starts the lost disks afterward.
+`test_promise_from_after_a_discontinuity_keeps_earlier_disks_from_resuming` covers the wait that remains.

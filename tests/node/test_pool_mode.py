@@ -69,7 +69,13 @@ TRANSITIONS = {
     "too_few_promises": (AwaitingWitnesses(EPOCH, PLAN), RepliesCounted(1, False, True), None),
     "promises_before_installation": (AdoptingLog(EPOCH), RepliesCounted(1, True, True), None),
     "log_of_an_earlier_era": (AwaitingWitnesses(EPOCH, PLAN), RepliesCounted(0, True, True), None),
-    "no_log_of_the_promised_era": (AwaitingWitnesses(EPOCH, PLAN), RepliesCounted(None, True, True), None),
+    "unstored_appointment": (
+        AwaitingWitnesses(EPOCH, PLAN),
+        RepliesCounted(0, True, True, False),
+        Resuming(EPOCH, PLAN),
+    ),
+    "two_later_eras": (AwaitingWitnesses(NEXT_ERA, PLAN), RepliesCounted(0, True, True, False), None),
+    "no_log_of_the_promised_era": (AwaitingWitnesses(EPOCH, PLAN), RepliesCounted(None, True, True, False), None),
     "weights_may_arrive": (AwaitingWitnesses(EPOCH, LACKS_WEIGHTS), RepliesCounted(1, True, False), None),
     "nobody_has_the_weights": (
         AwaitingWitnesses(EPOCH, LACKS_WEIGHTS),

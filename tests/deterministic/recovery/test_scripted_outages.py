@@ -360,16 +360,34 @@ class Script(RecoverySchedule):
         self.restart_nodes()
         await self.wait_until(lambda: self._sites[0].log_file.log.promise.message.epoch.era == 2)
         assert all(site.log_file.log.head.message.epoch.era == 1 for site in self._sites)
+        lost_disks = take_snapshot(self._pool)
         self.restart_nodes(DiskLoss.RESTORE, snapshot)
-        self._sites[2].start()
+        await self._require_wait_for("site2", present_indices=(0, 1))
+        assert not self._checker.discontinuities
+        self.restart_nodes(DiskLoss.ROLLBACK, lost_disks)  # Their appointment must not outrank the final entries.
+        await self._run_final_round()
+
+    async def roll_back_an_administrator_before_a_discontinuity(self) -> None:
+        """The abandoned sites' promises are the only evidence of the discontinuity."""
+        await self.publish_revisions()
+        snapshot, earlier_log = take_snapshot(self._pool), self._administrator_log.log
+        for site in self._sites:
+            site.stop()
+        for command in (self._enroll, self._revoke_first_sites, self._sign_discontinuity):
+            await self._start_command(command)
+        await self.publish_revisions((2,))
+        self._sites[2].stop()
+        self.restart_nodes()
+        self._sites[0].start()
+        await self.wait_until(lambda: self._sites[0].log_file.log.promise.message.epoch.era == 3)
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._administrator_log.log = earlier_log
+        self._sites[1].start()
         self._start_command(self._wait_for_service)
-        if not await poll_until(lambda: self._checker.state.is_serving, 30):
-            status = await self._reader.start_task(fetch_recovery_status(create_client(self._pool, "admin")))
-            assert (status.missing_site_count, status.pending_sites, status.needs_administrator) == (1, (), False)
-            assert "Start the nodes from their newest disks" in describe_recovery(status)
-            await self._start_command(self._sign_discontinuity)
-            await self.publish_revisions((2,))
-            raise StallError(f"the pool needed a discontinuity, although every member had answered: {status}")
+        await asyncio.sleep(10)
+        status = await self._start_command(fetch_recovery_status)
+        assert "Start the nodes from their newest disks" in describe_recovery(status)
+        await self._run_final_round()
 
     async def roll_back_before_a_reissue(self) -> None:
         """The new holder alone must make nothing final, since the previous one and site0 resume the snapshot."""
@@ -946,9 +964,13 @@ def test_rollback_after_a_discontinuity_ignores_the_best_revision_that_it_has_ab
     assert run_schedule(500901725).violation is None
 
 
-@pytest.mark.xfail(strict=True, raises=StallError, reason="promise-outlives-its-era: nobody has that era's log")
 def test_restore_before_an_unstored_appointment_resumes_once_every_member_has_answered():
     run_script(Script.restore_before_an_appointment_that_no_witness_stored)
+    assert run_schedule(500923092).violation is None
+
+
+def test_promise_from_after_a_discontinuity_keeps_earlier_disks_from_resuming():
+    run_script(Script.roll_back_an_administrator_before_a_discontinuity)
 
 
 @pytest.mark.parametrize("seed", [500200492, 500212461])

@@ -85,6 +85,7 @@ class RepliesCounted:
     log_era: int | None  # Of the adopted log. None if the pool has none.
     has_promises: bool  # From R witnesses of each set that counts.
     has_supplies: bool  # As many have sent what they hold of the plan's needs.
+    has_witnesses: bool = True  # The adopted log's newest witness set names sites.
 
 
 @dataclass(frozen=True)
@@ -110,6 +111,15 @@ ModeEvent = (
 )
 
 
+def awaits_later_era(epoch: Epoch, log_era: int | None, has_witnesses: bool) -> bool:
+    """Return whether the recovery of ``epoch`` must adopt a log of a later era than ``log_era``, which has existed.
+
+    After a log without witnesses, the next era can be that of an appointment which no member has stored. That recovery
+    awaits every member that could have made an entry of it final. See journal/bugs/promise-outlives-its-era.md.
+    """
+    return epoch.era > (0 if log_era is None else log_era + (not has_witnesses))
+
+
 def advance_mode(mode: PoolMode, event: ModeEvent) -> PoolMode:
     """Return the mode after ``event``. It is ``mode`` itself if the event does not apply."""
     match mode, event:
@@ -119,9 +129,8 @@ def advance_mode(mode: PoolMode, event: ModeEvent) -> PoolMode:
             return AdoptingLog(mode.epoch)
         case AdoptingLog(), LogInstalled(plan):
             return AwaitingWitnesses(mode.epoch, plan)
-        case AwaitingWitnesses(epoch, plan), RepliesCounted(log_era, has_promises=True, has_supplies=has_supplies):
-            # A promise of a later era proves that a log of that era exists, and that it has other witnesses.
-            has_newest_era = epoch.era == (log_era or 0)
+        case AwaitingWitnesses(epoch, plan), RepliesCounted(log_era, True, has_supplies, has_witnesses):
+            has_newest_era = not awaits_later_era(epoch, log_era, has_witnesses)
             # Missing weights cost a revert, but missing headers would cost final revisions.
             has_data = plan.needs is None or (has_supplies and not plan.lacks_headers)
             is_disputed = plan.has_fork or plan.missing_confirmation_count

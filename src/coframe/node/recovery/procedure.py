@@ -206,9 +206,11 @@ class Recovery:
     async def count_replies(self, state: LogState, mode: AwaitingWitnesses) -> None:
         if self._counter is None or self._counter[0] != state.sequence:
             self._counter = state.sequence, await read_promise_counter(self._runtime.metadata, self._ledger, state)
-        find_missing = partial(self._counter[1].find_missing_replies, self._replies.select_replies(mode.epoch))
+        counter = self._counter[1]
+        find_missing = partial(counter.find_missing_replies, self._replies.select_replies(mode.epoch))
         log_era = state.tail.epoch.era if state.tail.epoch else None
-        updated = state.apply_event(RepliesCounted(log_era, find_missing() is None, find_missing(mode.plan) is None))
+        has_promises, has_supplies = find_missing() is None, find_missing(mode.plan) is None
+        updated = state.apply_event(RepliesCounted(log_era, has_promises, has_supplies, counter.has_witnesses))
         if updated != state:
             await _FencedWriter(self._log, state).commit(updated, {})
 

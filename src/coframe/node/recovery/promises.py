@@ -28,6 +28,10 @@ class PromiseCounter:
     restoring_key: str | None = None  # With it, ``contact_ms`` is the time at which that administrator answered.
 
     @property
+    def has_witnesses(self) -> bool:
+        return bool(self.changes[-1].witnesses.names)
+
+    @property
     def is_contact_expired(self) -> bool:
         return self.contact_ms is not None and is_contact_expired(self.contact_ms)
 

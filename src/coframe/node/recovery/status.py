@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from coframe.node.recovery.finality import list_candidates
 from coframe.node.recovery.inputs import BLOCKED_STEP_KEY, STORAGE_FULL_KEY
 from coframe.node.recovery.log_state import LogState
-from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, Serving
+from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, Serving, awaits_later_era
 from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
 from coframe.node.recovery.replies import list_serving_ids, read_replies
 from coframe.node.state.ledger import Ledger
@@ -93,7 +93,9 @@ async def _add_missing_promises(
         is_expired = counter.is_contact_expired or awaits_administrator or missing.needs_administrator
         is_contact_expired = is_expired and not awaits_all_members
         status = replace(status, awaits_all_members=awaits_all_members, is_contact_expired=is_contact_expired)
-    elif plan.lacks_headers or mode.epoch.era > (state.tail.epoch or mode.epoch).era:
+    elif plan.lacks_headers or awaits_later_era(
+        mode.epoch, (state.tail.epoch or mode.epoch).era, counter.has_witnesses
+    ):
         # Any site may hold the headers, or the log of that era.
         missing = MissingPromises(1, _list_other_sites(counter, replies), False)
     elif plan.missing_confirmation_count:
