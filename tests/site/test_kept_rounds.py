@@ -7,10 +7,17 @@ import pytest
 
 from coframe.protocol.api import RosterEntry
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.round_copies import format_lost_blobs_target
+from coframe.protocol.errors import UnavailableError
+from coframe.protocol.round_copies import SealedRound, format_copy_target, format_lost_blobs_target
 from coframe.site import kept_rounds
 from coframe.site.follower import PoolFollower
-from coframe.site.kept_rounds import COPY_FILE_NAME, MAX_KEPT_ROUND_COUNT, REPLICA_TIMEOUT_S, KeptRounds
+from coframe.site.kept_rounds import (
+    COPY_FILE_NAME,
+    MAX_FETCHED_COUNT,
+    MAX_KEPT_ROUND_COUNT,
+    REPLICA_TIMEOUT_S,
+    KeptRounds,
+)
 from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
 
 ROUND_COUNT = 10
@@ -90,4 +97,65 @@ async def test_interrupted_return_continues_behind_the_later_intact_rounds(kept,
     for round_number in range(ROUND_COUNT + 1, ROUND_COUNT + 4):
         kept.keep_answer(round_number, 0, bytes(100))
     await run_site(upload := AsyncMock())
-    assert [call.args[1].rpartition("/")[0] for call in upload.call_args_list] == list(lost_blobs)
+    assert [call.args[1].rpartition("/")[0] for call in upload.call_args_list] == list(reversed(lost_blobs))
+
+
+def create_pool(monkeypatch, **methods) -> MagicMock:
+    pool = MagicMock(**{name: AsyncMock(side_effect=method) for name, method in methods.items()})
+    pool.__aenter__.return_value, pool.__aexit__.return_value, pool.connection.is_uploading = pool, False, False
+    monkeypatch.setattr(kept_rounds, "PoolClient", Mock(return_value=pool))
+    return pool
+
+
+@pytest.mark.parametrize("refused_part", ["copy", "update"])
+async def test_refused_round_costs_no_other_copy_and_is_fetched_after_a_restart(
+    tmp_path, kept, monkeypatch, refused_part
+):
+    refusals = {(refused_part, ROUND_COUNT - 1)}
+
+    def get_copy(_method, target: str, _reply_type) -> SealedRound:
+        number = next(number for number in range(MAX_KEPT_ROUND_COUNT) if target == format_copy_target(number))
+        if ("copy", number) in refusals:
+            raise UnavailableError("the archive does not answer")
+        return SealedRound(1, b"sealed", describe_blob(BlobKind.REVISION, number, b"update"))
+
+    def download_update(blob) -> bytes:
+        if ("update", blob.round_number) in refusals:
+            raise UnavailableError("the archive does not answer")
+        return b"update"
+
+    def list_copies() -> set[int]:
+        return {int(path.parent.name) for path in tmp_path.rglob(COPY_FILE_NAME)}
+
+    pool = create_pool(monkeypatch, request=get_copy, download_blob=download_update)
+    await kept.fetch_copies(pool, ROUND_COUNT)
+    assert list_copies() >= {ROUND_COUNT - 2, ROUND_COUNT} and len(list_copies()) <= MAX_FETCHED_COUNT
+    expected = list_copies() | {ROUND_COUNT - 1, ROUND_COUNT + 1}
+    refusals.clear()
+    await KeptRounds(tmp_path).fetch_copies(pool, ROUND_COUNT + 1)
+    assert list_copies() == expected
+
+
+@pytest.mark.parametrize("refused_method", ["GET", "PUT"])
+@pytest.mark.parametrize("refused_round", [2, ROUND_COUNT - 1])
+async def test_refused_round_delays_no_other_rounds_blobs(kept, monkeypatch, refused_method, refused_round):
+    lost_rounds, remaining_at_retry = set(range(1, ROUND_COUNT + 1)), []
+
+    def parse_round(method: str, target: str) -> int:
+        number = int(target.split("/")[3])
+        if (method, number) == (refused_method, refused_round) and not remaining_at_retry:
+            raise UnavailableError("the archive does not answer")
+        return number
+
+    def list_blobs(method: str, target: str, _reply_type):
+        number = parse_round(method, target)
+        return [describe_blob(BlobKind.SUBMISSION, number, bytes(100))] * (number in lost_rounds)
+
+    pool = create_pool(monkeypatch, request=list_blobs)
+    upload = AsyncMock(side_effect=lambda _, target, __: lost_rounds.remove(parse_round("PUT", target)))
+    monkeypatch.setattr(kept_rounds, "_upload_content", upload)
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=lambda _: remaining_at_retry.append(set(lost_rounds))))
+    changes = Mock(wait_until=AsyncMock(side_effect=[True, asyncio.CancelledError]))
+    with pytest.raises(asyncio.CancelledError):
+        await kept.return_lost_blobs(pool, Mock(changes=changes, get_epoch=lambda: "epoch"))
+    assert (remaining_at_retry, lost_rounds) == ([{refused_round}], set())

@@ -35,10 +35,13 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 
 MAX_KEPT_ROUND_COUNT = 128  # 32 hours of default rounds, so a daily backup is within reach.
 MAX_FETCHED_COUNT = 4  # Updates at one round's end, since the disk limit is applied only before the next round.
+MAX_FAILED_ROUND_COUNT = 4  # In one pass over the rounds, since each failure can take REQUEST_TIMEOUT_S.
 SPARE_DISK_SHARE = 0.25  # Of what max_disk_gb leaves beside a round's files.
 COPY_FILE_NAME = "copy.bin"
 EPOCH_FILE_NAME = "epoch.json"  # The epoch in which the pool had every blob that this site keeps.
-RECOVERY_ROUND_FILE_NAME = "recovery-round"  # The newest kept round at the first recovery since that epoch.
+# The newest kept round at the first recovery since that epoch, or 0 once an upload has started.
+RECOVERY_ROUND_FILE_NAME = "recovery-round"
+PENDING_COPIES_FILE_NAME = "pending-copies"  # The rounds whose download has failed or is in progress, in decimal.
 INTACT_ROUND_COUNT = 2  # Old disks lack the newest rounds, so this many intact ones in a row end the search.
 REQUEST_TIMEOUT_S = 10.0
 REPLICA_TIMEOUT_S = 30.0  # A site stops waiting for the other sites' copies once none has arrived for this long.
@@ -65,21 +68,15 @@ async def _fetch_missing_round(pool: PoolClient) -> int:
         return 0
 
 
-async def _fetch_sealed_rounds(
-    pool: PoolClient, numbers: range, max_update_count: int
-) -> list[tuple[int, SealedRound]]:
-    """Return the newest rounds of ``numbers``, oldest first, with at most ``max_update_count`` updates.
-
-    Skipped rounds do not count: any number of them can end while no site runs, and a recovery stops at a gap.
-    """
-    reply_type: type[SealedRound] = SealedRound | None  # type: ignore[assignment]
-    rounds, update_count = list[tuple[int, SealedRound]](), 0
-    for number in reversed(numbers):
-        if (sealed := await pool.request("GET", format_copy_target(number), reply_type)) is not None:
-            if (update_count := update_count + (sealed.update is not None)) > max_update_count:
-                break
-            rounds.append((number, sealed))
-    return rounds[::-1]
+async def _fetch_lost_blobs(pool: PoolClient, round_number: int) -> list[BlobRef] | None:
+    """Return None if the pool needs no blob of the site from that round."""
+    reply_type: type[list[BlobRef]] = list[BlobRef] | None  # type: ignore[assignment]
+    try:
+        return await pool.request("GET", format_lost_blobs_target(round_number), reply_type)
+    except RefusalError as error:
+        if error.reason is not Reason.NOT_FOUND:  # The round's report is lost, or the nodes run 0.5.0.
+            raise
+        return None
 
 
 class KeptRounds:
@@ -158,18 +155,49 @@ class KeptRounds:
                 del sizes[number]
 
     async def fetch_copies(self, client: PoolClient, ended_round_number: int) -> None:
-        """Download the round's copy, and those of the rounds that the site has just missed."""
-        try:
-            newest = max(await asyncio.to_thread(self._list_copies), default=0)
-            has_room = any(number < ended_round_number for number in await asyncio.to_thread(self._list_rounds))
-            async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
-                pool.connection.set_node_urls(client.connection.node_urls)
-                numbers = range(max(newest, ended_round_number - MAX_KEPT_ROUND_COUNT) + 1, ended_round_number + 1)
-                for number, sealed in await _fetch_sealed_rounds(pool, numbers, MAX_FETCHED_COUNT if has_room else 1):
-                    update = await pool.download_blob(sealed.update) if sealed.update else b""
-                    await asyncio.to_thread(self._write_file, number, COPY_FILE_NAME, encode_copy(sealed, update))
-        except (CoframeError, OSError) as error:  # The next round's end repeats it. Nodes of 0.5.0 have no copies.
-            logger.debug("the copy of an ended round is not stored", cause=str(error))
+        """Download the round's copy, and those of the rounds that the site has just missed or failed to download.
+
+        Skipped rounds count toward no limit: any number can end while no site runs, and a recovery stops at a gap.
+        """
+        has_room = any(number < ended_round_number for number in await asyncio.to_thread(self._list_rounds))
+        new_rounds, pending_rounds = await asyncio.to_thread(self._list_missing_copies, ended_round_number)
+        await asyncio.to_thread(self._save_pending_copies, pending_rounds := pending_rounds | new_rounds)
+        update_budget, failure_count = MAX_FETCHED_COUNT if has_room else 1, 0
+        reply_type: type[SealedRound] = SealedRound | None  # type: ignore[assignment]
+        async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
+            pool.connection.set_node_urls(client.connection.node_urls)
+            for number in sorted(pending_rounds, reverse=True):
+                try:
+                    if (sealed := await pool.request("GET", format_copy_target(number), reply_type)) is not None:
+                        if (update_budget := update_budget - (sealed.update is not None)) < 0:
+                            pending_rounds -= {older for older in new_rounds if older <= number}
+                            break
+                        update = await pool.download_blob(sealed.update) if sealed.update else b""
+                        await asyncio.to_thread(self._write_file, number, COPY_FILE_NAME, encode_copy(sealed, update))
+                    pending_rounds.remove(number)
+                except (CoframeError, OSError) as error:  # Nodes of 0.5.0 have no copies.
+                    logger.debug("the copy of an ended round is not stored", round=number, cause=str(error))
+                    if (failure_count := failure_count + 1) == MAX_FAILED_ROUND_COUNT:
+                        break
+        await asyncio.to_thread(self._save_pending_copies, pending_rounds)
+
+    def _list_missing_copies(self, ended_round_number: int) -> tuple[set[int], set[int]]:
+        """Return the rounds after the newest copy, and the pending rounds that still have no copy."""
+        copies, pending_rounds = self._list_copies(), set[int]()
+        window = range(max(0, ended_round_number - MAX_KEPT_ROUND_COUNT) + 1, ended_round_number + 1)
+        with suppress(OSError, ValueError):
+            pending_rounds = set(map(int, (self._directory / PENDING_COPIES_FILE_NAME).read_bytes().split()))
+        newest = max(copies, default=0)
+        return {number for number in window if number > newest}, pending_rounds.intersection(window) - set(copies)
+
+    def _save_pending_copies(self, round_numbers: set[int]) -> None:
+        path = self._directory / PENDING_COPIES_FILE_NAME
+        with suppress(OSError):
+            if round_numbers:
+                self._directory.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
+                path.write_text(" ".join(map(str, sorted(round_numbers))))
+            else:
+                path.unlink()
 
     async def supply_copies(self, pool: PoolClient) -> None:
         """Upload the copies that a recovery lacks, in order, and wait while other sites upload theirs.
@@ -213,17 +241,11 @@ class KeptRounds:
         with suppress(OSError):
             checked_epoch = await asyncio.to_thread(path.read_bytes)
 
-        async def upload_blobs(recovery_round: int) -> None:
+        async def upload_blobs(newest_round: int) -> None:
+            recovery_round = await asyncio.to_thread(self._record_recovery_round, newest_round)
             async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
                 pool.connection.set_node_urls(client.connection.node_urls)
-                for blob in await self._list_lost_blobs(pool, recovery_round):
-                    while client.connection.is_uploading:
-                        await asyncio.sleep(POLL_INTERVAL_S)
-                    if (content := await asyncio.to_thread(self._read_blob, blob)) is not None:
-                        await _upload_content(
-                            pool, f"{format_lost_blobs_target(blob.round_number)}/{blob.digest}", content
-                        )
-                        logger.info("returned a blob that the pool had lost", round=blob.round_number, size=blob.size)
+                await self._return_rounds(client, pool, recovery_round)
 
         while True:
             await witness.changes.wait_until(
@@ -231,8 +253,7 @@ class KeptRounds:
             )
             epoch = encode_message(witness.get_epoch())
             if rounds := await asyncio.to_thread(self._list_rounds):
-                recovery_round = await asyncio.to_thread(self._record_recovery_round, rounds[-1])
-                await retry_operation(partial(upload_blobs, recovery_round), RETRY_POLICY, (CoframeError, OSError))
+                await retry_operation(partial(upload_blobs, rounds[-1]), RETRY_POLICY, (CoframeError, OSError))
             checked_epoch = epoch
             with suppress(OSError):
                 await asyncio.to_thread(path.with_name(RECOVERY_ROUND_FILE_NAME).unlink, missing_ok=True)
@@ -247,25 +268,31 @@ class KeptRounds:
             path.write_bytes(b"%d" % newest_round)
         return newest_round
 
-    async def _list_lost_blobs(self, pool: PoolClient, recovery_round: int) -> list[BlobRef]:
-        """Return the oldest first, so that an interrupted upload leaves the newest rounds incomplete.
+    async def _return_rounds(self, client: PoolClient, pool: PoolClient, recovery_round: int) -> None:
+        """Start at the newest round, whose delta the next fill needs. Raise a round's error after the older rounds.
 
         An intact round from ``recovery_round`` on may have ended after the recovery, so it does not end the search.
         """
-        reply_type: type[list[BlobRef]] = list[BlobRef] | None  # type: ignore[assignment]
-        lost_blobs, intact_count = list[BlobRef](), 0
+        errors, intact_count = list[CoframeError](), 0
         for number in reversed(await asyncio.to_thread(self._list_rounds)):
             try:
-                blobs = await pool.request("GET", format_lost_blobs_target(number), reply_type)
-            except RefusalError as error:
-                if error.reason is not Reason.NOT_FOUND:  # The round's report is lost, or the nodes run 0.5.0.
-                    raise
-                continue
-            if blobs is not None:
-                lost_blobs[:0], intact_count = blobs, 0 if blobs else intact_count + (number < recovery_round)
-            if intact_count == INTACT_ROUND_COUNT:
+                if (blobs := await _fetch_lost_blobs(pool, number)) is not None:
+                    intact_count = 0 if blobs else intact_count + (number < recovery_round)
+                if blobs:  # The rounds that this call completes must not end a repeated search.
+                    with suppress(OSError):
+                        await asyncio.to_thread((self._directory / RECOVERY_ROUND_FILE_NAME).write_bytes, b"0")
+                for blob in blobs or ():
+                    while client.connection.is_uploading:
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                    if (content := await asyncio.to_thread(self._read_blob, blob)) is not None:
+                        await _upload_content(pool, f"{format_lost_blobs_target(number)}/{blob.digest}", content)
+                        logger.info("returned a blob that the pool had lost", round=number, size=blob.size)
+            except CoframeError as error:
+                errors.append(error)
+            if intact_count == INTACT_ROUND_COUNT or len(errors) == MAX_FAILED_ROUND_COUNT:
                 break
-        return lost_blobs
+        if errors:
+            raise errors[0]
 
     def _read_blob(self, blob: BlobRef) -> bytes | None:
         for path in self._get_path(blob.round_number).glob("*.bin"):
