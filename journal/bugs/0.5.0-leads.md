@@ -7,7 +7,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A [competing chain](key-sets-in-a-recovery.md) with a later root is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
 - The offline copy of `pool/` that the manual asks for has a log. If 0.5.0 wrote it, it counts as an [original](enrollment-missing-from-log.md), also as the source of a restore.
 - A restore that is killed between its two claims leaves [two originals](restore-leaves-two-originals.md) until it is repeated. Seen. It also reads the source's log before it copies the blobs, so its output lacks what a running pool lets the source acknowledge meanwhile.
-- One refused request for an older round copy ends a site's whole download, the newest round included.
 - A recovering production pool with an uncertified node adopts a trial restore's chain from a shared root key file.
 - An administrator who is known only from an adopted log that is not final is not among `unstored_administrators`. A fork would need a second rollback.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
@@ -15,14 +14,12 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A host that rewrites a slot faster than another node's watch can get [a second draw](one-host-knows-audit-seeds.md) from that node.
 - A site that restarts between its [late audit](../late-audits.md) and the next report cannot repeat it, so a rollback in that time costs it the offense.
 - A timeout that no second region confirms, and an audit that an abort or a restart of all nodes ends, leave no [audit owed](../late-audits.md). A forger that could cause one would have a free draw.
-- A node whose only error is a wrong export of its sum could get its partner named as wrong.
 - Sampled logs can score a new episode whose near copy they have trained on. The check for flipped signs was tried on one real task only.
 - No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.
-- [Round copies](restore-loses-ended-rounds.md) never ran with more than 32 sites, or with `full`. A returned round that lacks one site's delta keeps `pool status` at a loss. A revoked site cannot return its deltas. A slow site returns its reference delta last, so the first round after a restore can omit it (seen once).
+- [Round copies](restore-loses-ended-rounds.md) never ran with `full`.
 - Beside one unusual honest site, the review of version 6 [spares a made-up coalition](coalition-penalizes-honest-sites.md) that version 5 penalizes. Seen.
 - Five of 8 honest sites with half the contrast raised the error in 15 of 15 rounds, and `pool explain` had no known cause. In larger pools, [a growth or a recipe change](../long-runs.md#results) can raise it by 0.02 for a round. Seen.
 - The sites' round copies can hide a loss on the nodes from an older case script, as they did from `stale_survivor_loses_deltas.py`.
-- In a pool of one region, a wrong and a right vote of different attempts may get every node named as wrong.
 - After an archive's loss, the status counted 91 lost blobs, and a new backup 97. Seen.
 
 ## Possible outages

@@ -180,7 +180,8 @@ class SimulatedContext:
             raise RuntimeError("can't start new thread")
 
         def read_sums(item: SimulatedSum | bytes) -> np.ndarray:
-            return np.frombuffer(item.export_stripe(stripe) if isinstance(item, SimulatedSum) else item, np.int32)
+            is_local = isinstance(item, SimulatedSum)
+            return item.values[stripe.start : stripe.end] if is_local else np.frombuffer(item, np.int32)
 
         total = sum(map(read_sums, partial_sums))
         return (total + (read_sums(fills) if fills else 0)).tobytes(), int(total.sum())

@@ -93,6 +93,25 @@ def test_node_with_a_right_export_is_named_if_it_stores_a_wrong_result(monkeypat
     assert list_named_nodes(world) == ([wrong_index] if list_plans(world, wrong_index) else [])
 
 
+@pytest.mark.parametrize("wrong_index", range(4))
+def test_wrong_export_alone_is_not_attributed_to_the_partner(monkeypatch, wrong_index):
+    """No result tells a wrong export from its wrong import, so the report must name both possible causes."""
+    world, export_stripe = create_world(0, REGIONS, []), SimulatedSum.export_stripe
+    world.wrong_nodes.update(pair := {wrong_index, wrong_index ^ 1})
+
+    def export_wrong_stripe(partial_sum, stripe, *others, exports=()):
+        error_sum = SimulatedSum()
+        if PROCESS.get().host == wrong_index:
+            error_sum.inject_error()
+        return export_stripe(partial_sum, stripe, error_sum, *others, exports=exports)
+
+    monkeypatch.setattr(SimulatedSum, "export_stripe", export_wrong_stripe)
+    run_with_slow_stripes(monkeypatch, world)
+    causes = {item.fields["wrong_node"]: item.fields["cause"] for item in world.trace if item.name == "wrong_result"}
+    assert causes and causes.keys() <= pair
+    assert all(f"in this node or in nodes [{index ^ 1}]" in cause for index, cause in causes.items())
+
+
 def test_node_whose_wrong_result_follows_the_commit_is_named():
     world = create_world(0, REGIONS, [3])
     world.answer_upload_s, world.nodes[3].record_delay_s = 1.0, 0.5

@@ -20,3 +20,10 @@ def test_only_the_same_attempt_of_a_plan_proves_a_node_wrong(correct_attempt_num
     ):
         tally.add_vote(Vote(node_index, region, plan_nodes, attempt_number, Mock(digest=digest)), True)
     assert tally.list_proven_wrong_nodes() == tally.list_wrong_nodes() == expected
+
+
+def test_wrong_vote_of_a_failed_attempt_names_only_its_node_in_one_region():
+    tally = Tally(1)
+    for node_index, attempt_number, digest in ((0, 0, "wrong"), (1, 1, "right"), (2, 1, "right")):
+        tally.add_vote(Vote(node_index, "a", (0, 1, 2), attempt_number, Mock(digest=digest)), True)
+    assert tally.list_wrong_nodes() == {0}

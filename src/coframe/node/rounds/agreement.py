@@ -13,11 +13,16 @@ class Vote(NamedTuple):
     plan_nodes: tuple[int, ...]  # Each of them has computed a part of the result.
     attempt_number: int
     signed: SignedEnding
+    has_whole_sums: bool = False  # The node has combined its partners' exports, which no other vote has used.
 
     @property
     def attempt(self) -> tuple[tuple[int, ...], int]:
-        """Only the votes of one attempt are from the same stripes."""
         return self.plan_nodes, self.attempt_number
+
+    @property
+    def inputs(self) -> tuple[tuple[int, ...], int, int | None]:
+        """Equal for votes from the same stripes."""
+        return *self.attempt, self.node_index if self.has_whole_sums else None
 
 
 class Tally:
@@ -58,12 +63,24 @@ class Tally:
 
     def list_proven_wrong_nodes(self) -> set[int]:
         """Return the nodes that computed another result alone, or from stripes that gave others the agreed one."""
-        correct_attempts = {vote.attempt for vote in self._list_correct_votes()}
+        correct_inputs = {vote.inputs for vote in self._list_correct_votes()}
         return {
             vote.node_index
             for vote in self._list_wrong_votes()
-            if len(vote.plan_nodes) == 1 or vote.attempt in correct_attempts
+            if len(vote.plan_nodes) == 1 or vote.inputs in correct_inputs
         }
+
+    def list_outvoted_nodes(self) -> set[int]:
+        """Return the proven wrong nodes, and those whose partner got the agreed result in the same attempt."""
+        correct_attempts = {vote.attempt for vote in self._list_correct_votes()}
+        outvoted = {vote.node_index for vote in self._list_wrong_votes() if vote.attempt in correct_attempts}
+        return outvoted | self.list_proven_wrong_nodes()
+
+    def list_possible_causes(self, node_index: int) -> set[int]:
+        """Return the other nodes whose error would explain the wrong results in which ``node_index`` had a part."""
+        if node_index in self.list_proven_wrong_nodes():
+            return set()
+        return {index for nodes in self._list_wrong_plans() if node_index in nodes for index in nodes} - {node_index}
 
     def list_suspects(self) -> set[int]:
         """Return the nodes that had a part in a result other than the agreed one, and have not computed one alone."""
@@ -72,13 +89,15 @@ class Tally:
 
     def list_wrong_nodes(self) -> set[int]:
         """If no node of a wrong plan is proven wrong, name those that are not proven correct, or else all of them."""
+        if self._region_threshold == 1:  # Two nodes have encoded each stripe, and no node is tested alone.
+            return {vote.node_index for vote in self._list_wrong_votes()}
         wrong, correct = self.list_proven_wrong_nodes(), _list_solo_nodes(self._list_correct_votes())
         unexplained = [set(nodes) for nodes in self._list_wrong_plans() if wrong.isdisjoint(nodes)]
         return wrong.union(*(nodes - correct or nodes for nodes in unexplained))
 
     def _list_wrong_plans(self) -> set[tuple[int, ...]]:
-        correct_attempts = {vote.attempt for vote in self._list_correct_votes()}
-        return {vote.plan_nodes for vote in self._list_wrong_votes() if vote.attempt not in correct_attempts}
+        correct_inputs = {vote.inputs for vote in self._list_correct_votes()}
+        return {vote.plan_nodes for vote in self._list_wrong_votes() if vote.inputs not in correct_inputs}
 
 
 def _list_solo_nodes(votes: Iterable[Vote]) -> set[int]:

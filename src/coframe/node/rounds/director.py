@@ -105,6 +105,8 @@ class ResultDirector:
     def report_wrong_node(self, node_index: int, subject: str) -> None:
         votes = self._tally.votes[self._tally.agreed_digest or ""]
         message = f"its {subject} differs from that of nodes {sorted({vote.node_index for vote in votes})}"
+        if partners := self._tally.list_possible_causes(node_index):
+            message += f"; the error is in this node or in nodes {sorted(partners)}, which computed it together"
         self._checkers.report_wrong_result(WrongResult(node_index, self._plan.round_number, "revision", message))
 
     def _is_complete(self, digest: str) -> bool:
@@ -200,12 +202,13 @@ class ResultDirector:
                 logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
             raise
         now = time.monotonic()
-        self._tally.add_vote(Vote(node_index, region, plan_nodes, reply.attempt_number, reply.ending), reply.is_stored)
+        vote = Vote(node_index, region, plan_nodes, reply.attempt_number, reply.ending, reply.has_whole_sums)
+        self._tally.add_vote(vote, reply.is_stored)
         self._first_vote_at = min(self._first_vote_at, now)
         if self._tally.agreed_digest is not None and self._agreed_at > now:
             self._agreed_at = now
             self._report_wrong_copiers()
-        if self._has_result and node_index in self._tally.list_proven_wrong_nodes():
+        if self._has_result and node_index in self._tally.list_outvoted_nodes():
             # After the round's end, the node finds no refused attempts for its report.
             agreed = self._tally.votes[self._tally.agreed_digest or ""][0].signed
             if reply.ending.get_revision() != agreed.get_revision():

@@ -107,6 +107,7 @@ class Reducer:
         # These outlive the round, so that a slower node can finish after the revision is published.
         self._update_stripes: TaskCache[Plan, UpdateStripe] = TaskCache(CACHED_PLAN_COUNT, cancels_abandoned=True)
         self._running_plans: list[Plan] = []  # Those whose update this node is collecting for its own result.
+        self.whole_sum_plan: Plan | None = None  # The newest that has used prefetched sums.
         self._input_errors: asyncio.Queue[IntegrityError] = asyncio.Queue()
         self._received_at = -math.inf  # The last chunk of any stripe.
 
@@ -152,6 +153,7 @@ class Reducer:
         try:
             with active.accumulator.claim_sum():
                 if exports := await active.sum_prefetcher.take_exports(plan.node_indices, sealed.accepted):
+                    self.whole_sum_plan = plan
                     return await self._combine_whole_sums(sealed, plan, exports)
                 stripes = await self._collect_stripes(active, plan, self._get_update_stripe)
         finally:

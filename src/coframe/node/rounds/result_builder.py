@@ -53,6 +53,7 @@ class ResultReply(Message, frozen=True):
     is_stored: bool  # Whether the node has the report, the update and any snapshot. A full disk voids no result.
     node_indices: tuple[Count, ...]  # Of the plan that gave the result.
     attempt_number: Count  # Likewise.
+    has_whole_sums: bool = False  # The result is from the partners' prefetched sums, and not from shared stripes.
 
 
 class _RoundBlobs:
@@ -132,7 +133,8 @@ class ResultBuilder:
 
     def _build_reply(self, plan: Plan, ending: RoundEnding, is_stored: bool) -> web.Response:
         signed = ending.sign(self._runtime.keys.signer)
-        return build_reply(ResultReply(signed, is_stored, plan.node_indices, plan.attempt_number))
+        has_whole_sums = plan == self._reducer.whole_sum_plan
+        return build_reply(ResultReply(signed, is_stored, plan.node_indices, plan.attempt_number, has_whole_sums))
 
     def _join_attempt(self, requested: Plan) -> tuple[Plan, asyncio.Task[tuple[RoundEnding, bool]]]:
         """Start an attempt only if none is running or has succeeded.
