@@ -20,7 +20,7 @@ Time cannot tell the two apart. The answer can: only the honest site has one tha
 | Where are late answers stored? | Only their hashes, once each, before the next seed | Blobs: they would belong to one round and be named by another, in retention, backups, bundles and repair. |
 | Who verifies? | The site sends the transcript to nodes of two regions, and stops when a majority reports the pass | The receiver asks a second region: a hostile receiver would acknowledge and drop that too. |
 | Replay | It recomputes the standings from `late_audits`, and takes that list as given. | Verifying the answers again. The timeout itself rests on the same two regions' word, and neither changes a revision. |
-| A rollback | The debt is in the standings, which the pool log carries. The site keeps its late answers in memory, and sends them again after a recovery, before its next delta. | Logging each pass: a congested region would add an entry for each of its sites, and the log deletes no record. |
+| A rollback | The debt is in the standings, which the pool log carries. The site keeps its late answers [in a file](bugs/late-audit-keeps-offense.md), and sends them again after a recovery, before its next delta. | Logging each pass: a congested region would add an entry for each of its sites, and the log deletes no record. |
 
 ## Wrong guesses
 
@@ -42,5 +42,5 @@ Time cannot tell the two apart. The answer can: only the honest site has one tha
 ## Cost
 
 A timeout costs the site its answers again, uploaded twice, before its next training. It costs two nodes one evaluation each, and the round's base weights in memory meanwhile. A round without an owed audit pays nothing.
-A site gives up after two more openings. It then has an offense, as it does if the nodes have lost the delta or the retention has deleted it.
+A site gives up after two more openings. It then has an offense, as it does if the retention has deleted the delta.
 An `audit_timeout` that follows another offense suspends the site for the one round that lists its late audit.

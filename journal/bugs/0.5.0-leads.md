@@ -12,8 +12,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
 - A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
 - A host that rewrites a slot faster than another node's watch can get [a second draw](one-host-knows-audit-seeds.md) from that node.
-- A site that restarts between its [late audit](../late-audits.md) and the next report cannot repeat it, so a rollback in that time costs it the offense.
-- A timeout that no second region confirms, and an audit that an abort or a restart of all nodes ends, leave no [audit owed](../late-audits.md). A forger that could cause one would have a free draw.
 - Sampled logs can score a new episode whose near copy they have trained on. The check for flipped signs was tried on one real task only.
 - No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.
 - [Round copies](restore-loses-ended-rounds.md) never ran with `full`.

@@ -316,5 +316,5 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed in part | [superseded-survivor-loses-deltas](superseded-survivor-loses-deltas.md) |
 | A lead, or a find in or during a fix | fixed in part | [other-task-resembles-flipped-sign](other-task-resembles-flipped-sign.md) |
 | A lead, or a find in or during a fix | open | [public-episodes-stall-small-pool](public-episodes-stall-small-pool.md) |
-| A lead, or a find in or during a fix | open | [late-audit-keeps-offense](late-audit-keeps-offense.md) |
+| A lead, or a find in or during a fix | fixed | [late-audit-keeps-offense](late-audit-keeps-offense.md) |
 | A lead, or a find in or during a fix | fixed | [promise-outlives-its-era](promise-outlives-its-era.md) |

@@ -1,15 +1,32 @@
-# An honest site keeps an offense although it answers late
+# An honest site kept an offense although it answered late
 
-**Found by:** models that tested [late audits](../late-audits.md). They saw the first and third case, and read the second. The simulator shows all three. They are open.
+**Found by:** models that tested [late audits](../late-audits.md). They saw the first and third case, and read the others.
 
-**How it shows.** An honest site's audit times out, and the site offers its late answers. The offense stays. A first one is excused, and a second within 96 rounds suspends the site. `pool reinstate` lifts the suspension. No revision is wrong.
+**How it showed.** An honest site's audit timed out, and the site offered its late answers. The offense stayed. A first one is excused, and a second within 96 rounds suspends the site. No revision was wrong.
 
-| Case | Cause | A fix would need | Rejected |
+| Case | Cause | Fix | Rejected |
 |---|---|---|---|
-| A restore from a backup that precedes the timeout | No node has the delta, so the late answers cannot be verified. | A request in which the site uploads the payload again, with its own limits and retention | Passing an unverifiable audit: each lost delta would be a free draw for a forger. |
-| A host overwrites the pass before the round closes | The record `late_audits/NAME` is the only copy. | Each region keeps the passes that it has signed, and refuses a report without them. | The site repeats its audit before its next delta: the host can overwrite it again until the close. |
-| A growth from three regions to five, then the loss of two of the three | The late challenges need all [region keys](one-host-knows-audit-seeds.md) of their round. The surviving region lacks its own, and later regions have none. The site waits for two openings, and so also misses a round. | Dealing earlier keys to later regions, so that no host can have all, even one whose region was renamed | Giving later regions every key: one host could compute the seeds. |
+| A restore from a backup that precedes the timeout | No node had the delta. The site [returned it](restore-loses-ended-rounds.md) in the background, but the late audit could come first, and the node cached its failure. | Before each transcript, the site returns the payload if the nodes lack it. An absent blob is not cached as a result. | Passing an unverifiable audit: each lost delta would be a free draw for a forger. |
+| A host overwrites the pass before the round closes | The record `late_audits/NAME` was the only copy. | The site keeps both regions' signatures, and signs them into its next commitments. Only a saved delta makes the charge final, and that delta now carries the pass. | Each region refuses a report without the passes that it has signed: a restarted region would disagree with the other, and stop the round. Repeating the audit: the host can overwrite it again. |
+| A growth from three regions to five, then the loss of two of the three | The late challenges need all [region keys](one-host-knows-audit-seeds.md) of their round. The survivor lacked its own, and later regions had none. | A later region gets all keys of an earlier set but one. The regions take turns, a renamed one keeps lacking the same key, and the key set stores the choice. | Giving them every key: one host could compute the seeds. Choosing anew in each key set: a host would collect them all. |
+| The site restarts between its pass and the next report, and the nodes are rolled back | The late answers were only in memory. | They are in `late-audit.json`. | |
 
-None of these fixes was built. Each changes the protocol or the trust in one host, and the cases were examined on the day of the release.
+The pass stays out of commitments in a pool of one region, where one revoked node key could forge it.
 
-**Tests.** Three strict expected failures at the end of `tests/deterministic/test_late_audits.py`. The first deletes the payloads instead of restoring a backup. The third has a passing control, which loses the two new regions.
+**Tests.** The three former expected failures in `tests/deterministic/test_late_audits.py`, and a test of signatures from one region, another round or another site. `test_region_keys.py` checks the deal.
+`tests/administration/test_late_audit.py` has the restore, the erased record and the restart on real nodes.
+
+**Cost.** One request before each transcript. About 430 bytes in up to two commitments after a pass; with open deltas, they show other sites that the audit has passed. One file of the answers' size.
+
+**Limits, by reading.** The offense stays if no site has a copy of the round's report, or if a host erases each write before the site has read it.
+A removed host that returns under another name may get the one key that it lacked, for the rounds from before its removal.
+
+## Audits that leave nothing owed
+
+A lead asked whether a forger can cause one, and so get a free draw. By reading, it cannot without a host or an administrator.
+
+| Ending | Who causes it |
+|---|---|
+| A timeout that no second region confirms | A leader that gets no confirmation retries until after the audits' cutoff. So every other region must be lost, or must have missed the audit's time. Owing it would let one host impose late audits, with answers that it has forged. |
+| An abort | An administrator |
+| A restart of all nodes | Their operators. It is the known [second draw](second-challenge-after-rollback.md). |

@@ -7,14 +7,17 @@ import errno
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin.backup import write_backup
 from coframe.audit.prover import Prover
 from coframe.node.runtime import open_metadata
 from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
+from coframe.site.client import SiteClient
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from tests.administration.test_delta_access import run_replay
+from tests.node.cluster.test_restore import recover_pool, restore_cluster
 from tests.support.blocking_pool import start_pool
 from tests.support.definitions import create_short_definition
 from tests.support.pool import PoolFixture
@@ -22,9 +25,29 @@ from tests.support.pool import PoolFixture
 pytestmark = pytest.mark.xdist_group("late_audit")
 
 
+async def delete_late_audit(pool: PoolFixture) -> None:
+    async with open_metadata(pool.cluster.get_node_directory(0)) as store:
+        key = LATE_AUDIT_PREFIX + "late"
+        assert await store.get(key) is not None
+        assert await store.transact({}, {}, delete_keys=[key])
+
+
+def create_one_node_pool(tmp_path) -> PoolFixture:
+    definition = create_short_definition(1)
+    config = replace(definition.config, rounds=replace(definition.config.rounds, challenge_timeout_ms=5000))
+    return PoolFixture(tmp_path / "pool", 1, definition=dataclasses.replace(definition, config=config))
+
+
+async def expect_late_audit_in_next_round(pool: PoolFixture) -> None:
+    await pool.run_round(2)
+    (result,) = await pool.administrator.list_results(2, 1)
+    report = await pool.administrator.download_message(result.message.report, RoundReport)
+    assert (report.late_audits, report.standings) == (("late",), {})
+
+
 @pytest.mark.parametrize("delta_access", ["restricted", "open"])
 def test_late_answers_remove_the_offense_and_both_replays_pass(tmp_path, monkeypatch, delta_access):
-    """With open deltas, the first read of the trace for the second late answer also fails."""
+    """With open deltas, a read of the trace for the second late answer also fails, and a host erases the pass."""
 
     def fail_first_read(prover, exchange_index: int, seed: bytes):
         if exchange_index == 1 and read_errors:
@@ -55,16 +78,17 @@ def test_late_answers_remove_the_offense_and_both_replays_pass(tmp_path, monkeyp
         entry = pool.run_coroutine(pool.sites["late"].run_round())
         assert not read_errors
         assert (entry.round_number, entry.verdict.refusal.reason) == (1, Reason.AUDIT_TIMEOUT)
+        if delta_access == "open":
+            pool.run_coroutine(delete_late_audit(pool.fixture))
         report = pool.run_round()
         assert (report.late_audits, report.standings) == (("late",), {})
         for directory in (pool.admin_directory, timely.store.directory, pool.sites["late"].store.directory):
             run_replay(directory)
 
 
-async def test_site_repeats_a_late_audit_that_a_rollback_has_lost(tmp_path):
-    definition = create_short_definition(1)
-    config = replace(definition.config, rounds=replace(definition.config.rounds, challenge_timeout_ms=5000))
-    async with PoolFixture(tmp_path / "pool", 1, definition=dataclasses.replace(definition, config=config)) as pool:
+@pytest.mark.parametrize("is_site_restarted", [False, True])
+async def test_site_repeats_a_late_audit_that_a_rollback_has_lost(tmp_path, is_site_restarted):
+    async with create_one_node_pool(tmp_path) as pool:
         await pool.start_nodes()
         await pool.enroll_sites("late")
         site = pool.sites["late"]
@@ -72,15 +96,31 @@ async def test_site_repeats_a_late_audit_that_a_rollback_has_lost(tmp_path):
         await site.submit(await site.prepare_submission(await site.wait_for_round()))
         await pool.wait_for_outcome(pool.administrator, 1)
         assert (await site.run_round()).verdict.refusal.reason is Reason.AUDIT_TIMEOUT
+        if is_site_restarted:
+            await site.close()
+            restarted = SiteClient(site.store.directory, site.pool.credentials, site.contributor)
+            pool.sites["late"] = await pool.enter_async_context(restarted)
 
         await pool.cluster.stop()
-        async with open_metadata(pool.cluster.get_node_directory(0)) as store:
-            key = LATE_AUDIT_PREFIX + "late"
-            assert await store.get(key) is not None
-            await store.transact({}, {}, delete_keys=[key])
+        await delete_late_audit(pool)
         await pool.start_nodes()
         await pool.wait_for_recovery()
-        await pool.run_round(2)
-        (result,) = await pool.administrator.list_results(2, 1)
-        report = await pool.administrator.download_message(result.message.report, RoundReport)
-        assert (report.late_audits, report.standings) == (("late",), {})
+        await expect_late_audit_in_next_round(pool)
+
+
+async def test_late_audit_returns_the_delta_that_a_restore_has_lost(tmp_path):
+    async with create_one_node_pool(tmp_path) as pool:
+        await pool.start_nodes()
+        await pool.enroll_sites("late", "timely")
+        await write_backup(pool.administrator, tmp_path / "backup")
+        site = pool.sites["late"]
+        site._blob_upload.cancel()  # The late audit may precede the site's return of its lost blobs.
+        await pool.allow_rounds(1)
+        await site.submit(await site.prepare_submission(await site.wait_for_round()))
+        await pool.sites["timely"].run_round()
+        await pool.sites["timely"]._copy_download
+        await pool.cluster.stop()
+        async with restore_cluster(pool, has_kept_rounds=True):
+            await recover_pool(pool, pool.sites)
+            assert (await site.run_round()).verdict.refusal.reason is Reason.AUDIT_TIMEOUT
+            await expect_late_audit_in_next_round(pool)

@@ -46,7 +46,7 @@ class SimulatedBlobStore:
         )
         self.archive, self.options = None, StorageOptions()
 
-    async def put(self, blob: BlobRef, data: Bytes) -> None:
+    async def put(self, blob: BlobRef, data: Bytes, may_use_reserve: bool = True) -> None:
         verify_blob(blob, data)
         world, stored = self._world, set()
         if blob.kind is BlobKind.RECORD and self._host.record_delay_s:

@@ -3,8 +3,10 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from yarl import URL
 
@@ -21,7 +23,7 @@ from coframe.protocol.challenges import get_challenge_keys, verify_challenge
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_log import WitnessLog
-from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment, PassSignatures, RoundRecord
 from coframe.protocol.standings import TIMEOUT_REASONS
 from tests.deterministic.checker import Checker
 from tests.deterministic.evaluation import (
@@ -115,6 +117,7 @@ class SimulatedSite:
         self.sends_late_answers = behavior in (*HONEST_BEHAVIORS, Behavior.FORGER)
         self._submissions: dict[str, tuple[Commitment, bytes]] = {}  # By the commitment's hash.
         self._challenge_key = ""
+        self._late_audit_signatures: PassSignatures | UnsetType = UNSET
 
     async def run(self) -> None:
         async with Witness(self._clients[0], SimulatedLogFile()):
@@ -151,7 +154,10 @@ class SimulatedSite:
             return answer
 
         try:
-            await complete_late_audit(self._clients[0], commitment, compute_late_answer)
+            keep_signatures = partial(setattr, self, "_late_audit_signatures")
+            await complete_late_audit(
+                self._clients[0], commitment, compute_late_answer, lambda _: payload, keep_signatures
+            )
         except RefusalError as error:  # An unconfirmed timeout has no charge.
             if error.reason is not Reason.NOT_FOUND:
                 self._checker.report_violation("refusal", f"the late audit of {self.name} was refused: {error}")
@@ -173,7 +179,9 @@ class SimulatedSite:
         commitment = Commitment(
             number, hash_message(record), record.parent_revision, self.name, ZERO_DIGEST, len(payload), ZERO_DIGEST
         )
-        signed = client.credentials.key.sign_message(replace(commitment, payload_hash=hash_bytes(payload)))
+        signed = client.credentials.key.sign_message(
+            replace(commitment, payload_hash=hash_bytes(payload), late_audit_signatures=self._late_audit_signatures)
+        )
         self._submissions[hash_message(signed.message)], self._challenge_key = (
             (signed.message, payload),
             get_challenge_keys(record),

@@ -13,7 +13,7 @@ from coframe.client.transport import PoolClient
 from coframe.node.api import late_audit_routes
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds.timer import RoundTimer
-from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX
+from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX, select_passed_sites
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -21,7 +21,7 @@ from coframe.protocol.challenges import SecretProofs
 from coframe.protocol.encoding import FORMAT_VERSION, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.key_changes import KeySetChange
-from coframe.protocol.late_audits import LATE_ANSWERS_PATH, LateAnswers, LateAuditStatus
+from coframe.protocol.late_audits import LATE_ANSWERS_PATH, LateAnswers, LateAuditPass, LateAuditStatus
 from coframe.protocol.members import Standing
 from coframe.protocol.rounds import Refusal, RoundReport
 from coframe.protocol.standings import ROUND_TIMEOUT_ALLOWANCE
@@ -220,7 +220,7 @@ def test_wrong_node_behind_a_load_balancer_does_not_end_a_late_audit(monkeypatch
 
         async def run_operation(*operation, **options) -> LateAuditStatus:
             status = await connection.run_operation(*operation, **options)
-            if len(departures) >= 2:
+            if len(departures) >= 2 or not isinstance(status, LateAuditStatus):
                 return status
             return replace(status, needs_transcript=not is_confirmation, has_passed=is_confirmation)
 
@@ -246,14 +246,10 @@ def test_wrong_node_behind_a_load_balancer_does_not_end_a_late_audit(monkeypatch
     assert "honest0" in reports[0].standings and reports[-1].standings == {}
 
 
-class KeptOffenseError(Exception):
-    pass
-
-
 def run_late_audit_with_fault(
     monkeypatch: pytest.MonkeyPatch, inject_fault: Callable[[SimulatedPool], Awaitable[None]], is_after_pass: bool
 ) -> None:
-    """Inject the fault before or after the late audit of round 1. Raise unless round 3's report has no offense."""
+    """Inject the fault before or after the late audit of round 1. Round 3's report must have no offense."""
     pools: list[SimulatedPool] = []
     standings: dict[str, Standing] = {}
 
@@ -275,11 +271,9 @@ def run_late_audit_with_fault(
     scenario = Scenario("", len(REGIONS), 1, FORMAT_VERSION, POLICY, (Behavior.HONEST,) * 3, (), regions=REGIONS)
     if (violation := run_scenario(World(0, len(REGIONS)), scenario, run_pool).violation) is not None:
         raise violation
-    if "honest0" in standings:
-        raise KeptOffenseError(standings)
+    assert "honest0" not in standings
 
 
-@pytest.mark.xfail(strict=True, raises=KeptOffenseError, reason="late-audit-keeps-offense: no node has the delta")
 def test_late_audit_passes_after_the_nodes_have_lost_the_delta(monkeypatch):
     async def delete_payloads(pool: SimulatedPool) -> None:
         """As a restore from a backup that precedes round 1 does."""
@@ -289,12 +283,31 @@ def test_late_audit_passes_after_the_nodes_have_lost_the_delta(monkeypatch):
     run_late_audit_with_fault(monkeypatch, delete_payloads, is_after_pass=False)
 
 
-@pytest.mark.xfail(strict=True, raises=KeptOffenseError, reason="late-audit-keeps-offense: one record has the pass")
 def test_host_that_overwrites_a_passed_late_audit_cannot_keep_the_charge(monkeypatch):
     async def overwrite_record(pool: SimulatedPool) -> None:
         await SimulatedMetadataStore(pool.etcd, 4).transact({}, {LATE_AUDIT_PREFIX + "honest0": b""})
 
     run_late_audit_with_fault(monkeypatch, overwrite_record, is_after_pass=True)
+
+
+@pytest.mark.parametrize("signed_pass", ["one region", "earlier round", "other site"])
+def test_commitment_with_other_signatures_removes_no_charge(signed_pass):
+    async def commit_with_signatures(pool: SimulatedPool, reports: list[RoundReport]) -> None:
+        def list_passed_sites(message: LateAuditPass, node_indices: tuple[int, int]) -> tuple[str, ...]:
+            items = [pool.node_keys[index].signer.sign_message(message) for index in node_indices]
+            (submission,) = (item for item in reports[-1].submissions if item.participant == "silent0")
+            signatures = tuple((item.signer, item.signature) for item in items)
+            commitment = replace(submission.commitment.message, late_audit_signatures=signatures)
+            carrying = replace(submission, commitment=replace(submission.commitment, message=commitment))
+            return select_passed_sites(pool.trust_root, {}, reports[-1].standings, 3, [carrying])
+
+        assert list_passed_sites(LateAuditPass(2, "silent0"), (0, 2)) == ("silent0",)
+        message = LateAuditPass(
+            2 - (signed_pass == "earlier round"), "honest1" if signed_pass == "other site" else "silent0"
+        )
+        assert list_passed_sites(message, (0, 1 if signed_pass == "one region" else 2)) == ()
+
+    run_rounds((Behavior.SILENT, Behavior.HONEST), 2, act_as_site=commit_with_signatures)
 
 
 def grow_and_stop_nodes(stopped_indices: tuple[int, ...]) -> Callable[[SimulatedPool], Awaitable[None]]:
@@ -314,6 +327,5 @@ def test_late_audit_passes_after_a_growth_and_the_loss_of_the_new_regions(monkey
     run_late_audit_with_fault(monkeypatch, grow_and_stop_nodes((1, 3)), is_after_pass=False)
 
 
-@pytest.mark.xfail(strict=True, raises=KeptOffenseError, reason="late-audit-keeps-offense: a region key is missing")
 def test_late_audit_passes_after_a_growth_and_the_loss_of_two_earlier_regions(monkeypatch):
     run_late_audit_with_fault(monkeypatch, grow_and_stop_nodes((0, 2)), is_after_pass=False)

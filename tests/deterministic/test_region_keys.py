@@ -13,6 +13,7 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.rounds import RoundRecord
+from coframe.protocol.sealing import KeySetSecrets, RegionKey, assign_later_regions
 from tests.deterministic.control import SimulatedControlClient
 from tests.deterministic.loop import Process
 from tests.deterministic.metadata import SimulatedMetadataStore
@@ -72,6 +73,22 @@ def test_no_region_has_every_key_of_the_open_round_and_any_two_do():
         assert all(set(record.region_keys) <= first | second for first, second in combinations(known.values(), 2))
 
     run_as_host(compare_keys)
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_later_regions_get_earlier_keys_but_never_all(is_renamed):
+    """Two nodes are added in regions d and e, or nodes 1 and 2 move there. Every later key set keeps the deal."""
+    keys = tuple(RegionKey(region, region * 64, region * 64) for region in "abc")
+    known = {region: set("abc") - {region} for region in "abc"}
+    former = {"d": {"c"}, "e": {"b"}} if is_renamed else {"d": set(), "e": set()}
+    known |= {region: {name for old in previous for name in known[old]} for region, previous in former.items()}
+    for former_regions in (former, {"d": {"d"}, "e": {"e"}, "0": set()}):
+        keys = assign_later_regions(keys, {region: {region} for region in "abc"} | former_regions)
+        for region in known:
+            (dealt,) = KeySetSecrets((), {}, region_keys=(keys,)).select_region(region, set(known)).region_keys
+            known[region] |= {key.region for key in dealt if key.secret}
+    assert {len(names) for names in known.values()} == {2}
+    assert all(len(set.union(*majority)) == 3 for majority in combinations(known.values(), 3))
 
 
 def test_other_regions_prove_no_challenge_before_its_input_is_recorded():

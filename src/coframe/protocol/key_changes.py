@@ -10,7 +10,7 @@ from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.challenges import derive_region_key
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
 from coframe.protocol.key_offers import KeyOffer, merge_cutoffs
-from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys
+from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys, assign_later_regions
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
 from coframe.protocol.trust import (
     Checkpoint,
@@ -141,7 +141,12 @@ def _sign_key_set(
     threshold, data_key = _compute_region_threshold(previous, nodes), secrets.token_hex(32)
     regions = sorted({node.region for node in nodes}) if threshold > 1 else []
     new_region_keys = tuple(derive_region_key(root_keys.seed, data_key, region) for region in regions)
-    region_keys = (*(previous_secrets.region_keys or ()), new_region_keys)[-REGION_KEY_SET_COUNT:]
+    former_regions = {
+        region: {old.region for old, new in zip(previous_nodes, nodes, strict=False) if new.region == region}
+        for region in regions
+    }
+    earlier_region_keys = (assign_later_regions(keys, former_regions) for keys in previous_secrets.region_keys or ())
+    region_keys = (*earlier_region_keys, new_region_keys)[-REGION_KEY_SET_COUNT:]
     content = KeySetSecrets(
         (*previous_secrets.data_keys, data_key),
         previous_secrets.api_key_pairs if change.api_key_pairs is None else dict(change.api_key_pairs),
@@ -254,7 +259,8 @@ def merge_chains(chain: TrustChain, forked: TrustChain, root_keys: PrivateKeys) 
         certificate_cutoffs=merge_cutoffs(*(item.certificate_cutoffs or {} for item in (own_secrets, other_secrets))),
         removal_cutoffs=merge_cutoffs(*(item.removal_cutoffs or {} for item in (own_secrets, other_secrets))),
     )
-    region_keys = tuple(dict.fromkeys([*(own_secrets.region_keys or ()), *(other_secrets.region_keys or ())]))
+    key_sets = [*(own_secrets.region_keys or ()), *(other_secrets.region_keys or ())]
+    region_keys = tuple({tuple(key.public_key for key in keys): keys for keys in key_sets}.values())
     merged_secrets = structs.replace(
         own_secrets, region_keys=region_keys or UNSET, data_keys=data_keys, forked_data_keys=forked_keys or UNSET
     )

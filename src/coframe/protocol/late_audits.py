@@ -3,15 +3,20 @@
 The delta stays refused. As in a round, each answer's hash is recorded once, before the next challenge is released.
 """
 
+from contextlib import suppress
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from coframe.protocol.api import ChallengeProof
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Digest, HashedMessage, Message, PositiveCount
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import MemberName
+from coframe.protocol.rounds import PassSignatures
+from coframe.protocol.signatures import Signed, attach_signatures
+from coframe.protocol.trust import TrustRoot
 
 LATE_ANSWERS_PATH = "/v1/rounds/{round_number}/late-answers"
 LATE_TRANSCRIPT_PATH = "/v1/rounds/{round_number}/late-transcript"
@@ -41,3 +46,11 @@ class LateAuditStatus(Message, frozen=True):
     proofs: tuple[ChallengeProof, ...]  # Of each released challenge.
     needs_transcript: bool  # The region of the answering node has not signed the ``LateAuditPass``.
     has_passed: bool  # The threshold of regions has, so a report will remove the charge.
+    attestation: Signed[LateAuditPass] | UnsetType = UNSET  # With ``has_passed``.
+
+
+def is_pass_signed(trust_root: TrustRoot, expected: LateAuditPass, signatures: PassSignatures) -> bool:
+    with suppress(RefusalError):
+        trust_root.verify_stored_message(attach_signatures(expected, dict(signatures)), len(signatures))
+        return True
+    return False

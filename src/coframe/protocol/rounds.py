@@ -20,7 +20,7 @@ from coframe.protocol.encoding import (
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch, Vote
 from coframe.protocol.members import Affiliations, MemberName, Salt, Standing
-from coframe.protocol.signatures import Signed
+from coframe.protocol.signatures import Signature, Signed
 from coframe.protocol.site_shares import SiteShares
 
 ZERO_DIGEST = "0" * 64
@@ -117,6 +117,10 @@ class RoundRecord(HashedMessage, frozen=True):
         )
 
 
+PassSignatures = tuple[tuple[Digest, Signature], tuple[Digest, Signature]]
+"""The public keys and signatures of two regions' nodes."""
+
+
 class Commitment(HashedMessage, frozen=True):
     """What a site signs before it uploads. The payload holds its starting frame, probe embeddings and delta."""
 
@@ -132,6 +136,8 @@ class Commitment(HashedMessage, frozen=True):
     version: Literal[1] = 1
     approves_base: Vote | UnsetType = UNSET  # From version 5. The site's vote, or UNSET if it abstains.
     has_reader_list: Literal[True] | UnsetType = UNSET  # Version 5. No reader that is added later may read the delta.
+    # Version 6. Of the site's newest ``LateAuditPass``, whose record in etcd one host could erase.
+    late_audit_signatures: PassSignatures | UnsetType = UNSET
 
     @property
     def payload(self) -> BlobRef:

@@ -1,7 +1,7 @@
 """The key pairs of a node or a root, and encryption to them with HPKE (RFC 9180)."""
 
 import secrets
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from typing import Self
 
 from cryptography.exceptions import InvalidTag
@@ -28,11 +28,31 @@ _INFO = b"coframe v1 key set secrets"
 
 
 class RegionKey(Message, frozen=True):
-    """A VRF key of the audits' seeds. Every region but ``region`` gets its secret."""
+    """A VRF key of the audits' seeds. ``region`` and ``later_regions`` lack its secret, and have their set's others."""
 
     region: str
     public_key: Digest
     secret: Digest | UnsetType = UNSET
+    later_regions: tuple[str, ...] | UnsetType = UNSET  # They have joined after the key's set.
+
+    @property
+    def excluded_regions(self) -> set[str]:
+        return {self.region, *(self.later_regions or ())}
+
+
+def assign_later_regions(keys: tuple[RegionKey, ...], former_regions: Mapping[str, Set[str]]) -> tuple[RegionKey, ...]:
+    """Exclude each new region from one key of an earlier set, for good. ``former_regions`` has those of its nodes.
+
+    A renamed region keeps lacking the same key. Others take turns, so that every majority of the regions has all keys.
+    """
+    for region, former in sorted(former_regions.items()):
+        known = {name for key in keys for name in key.excluded_regions}
+        candidates = [key for key in keys if former & known <= key.excluded_regions]
+        if region not in known and candidates:
+            chosen = min(candidates, key=lambda key: len(key.excluded_regions & former_regions.keys()))
+            extended = replace(chosen, later_regions=(*(chosen.later_regions or ()), region))
+            keys = tuple(extended if key is chosen else key for key in keys)
+    return keys
 
 
 class KeySetSecrets(Message, frozen=True):
@@ -69,12 +89,15 @@ class KeySetSecrets(Message, frozen=True):
         )
 
     def select_region(self, region: str, current_regions: Set[str]) -> "KeySetSecrets":
-        """A later region gets none of a key set's secrets, unless fewer than two of that set's regions remain."""
+        """A region gets all of a key set's secrets only if fewer than two of that set's regions remain."""
 
         def select_keys(keys: tuple[RegionKey, ...]) -> tuple[RegionKey, ...]:
-            if len((regions := {key.region for key in keys}) & current_regions) < 2:
+            if len({key.region for key in keys} & current_regions) < 2:
                 return keys
-            return tuple(key if region in regions - {key.region} else replace(key, secret=UNSET) for key in keys)
+            regions = {name for key in keys for name in key.excluded_regions}
+            return tuple(
+                key if region in regions - key.excluded_regions else replace(key, secret=UNSET) for key in keys
+            )
 
         return replace(self, region_keys=self.region_keys and tuple(map(select_keys, self.region_keys)))
 

@@ -6,7 +6,6 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 import structlog
 from msgspec import UNSET
@@ -32,7 +31,15 @@ from coframe.protocol.challenges import (
 from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.pool_log import Epoch
-from coframe.protocol.rounds import Commitment, Receipt, Refusal, RoundRecord, Verdict, derive_trace_context
+from coframe.protocol.rounds import (
+    Commitment,
+    PassSignatures,
+    Receipt,
+    Refusal,
+    RoundRecord,
+    Verdict,
+    derive_trace_context,
+)
 from coframe.protocol.signatures import Signed
 from coframe.protocol.standings import TIMEOUT_REASONS
 from coframe.site.abandonment import RoundAbandonedError, build_abandoned_entry
@@ -43,6 +50,7 @@ from coframe.site.disclosure_policy import check_submission, check_submission_ra
 from coframe.site.evidence import Violation, save_evidence
 from coframe.site.follower import PoolFollower, Round
 from coframe.site.options import SiteOptions
+from coframe.site.passed_late_audit import PassedLateAudit, load_late_audit, save_late_audit
 from coframe.site.payload_file import load_payload, write_payload
 from coframe.site.readers import accept_readers, fetch_reader_history
 from coframe.site.reports import LOST_IN_RECOVERY, check_outcome, has_recovered_before_end
@@ -107,12 +115,6 @@ class PreparedSubmission:
         self._answers.clear()
 
 
-class _PassedLateAudit(NamedTuple):
-    commitment: Commitment
-    answers: list[Bytes]
-    epoch: Epoch | None  # The pool recorded the pass in this epoch or a later one.
-
-
 def _require_challenge_key(record: RoundRecord) -> str:
     if (keys := get_challenge_keys(record)) is UNSET:
         raise DisclosureError(f"round {record.round_number} has no challenge_key, so its challenges cannot be verified")
@@ -133,7 +135,7 @@ class SiteClient(PoolFollower):
         self._outcome_check: asyncio.Task[None] | None = None
         self._submission_epoch: Epoch | None = None  # When the newest upload began.
         self._newest_submission: PreparedSubmission | None = None
-        self._late_audit: _PassedLateAudit | None = None  # Until a report has listed it.
+        self._late_audit = load_late_audit(self.store.work_directory)
 
     async def run_round(self, current: Round | None = None) -> HistoryEntry:
         """Take part in ``current``. With None, finish the pending round, or else take part in the next one."""
@@ -255,26 +257,39 @@ class SiteClient(PoolFollower):
             answers.append(await retry_operation(read, policy, OSError, timeout_s=LATE_ANSWER_RETRY_TIMEOUT_S))
             return answers[-1]
 
-        if await self._send_late_audit(commitment, compute_answer) and len(answers) == EXCHANGE_COUNT:
-            self._late_audit = _PassedLateAudit(commitment, answers, epoch)
+        signatures: list[PassSignatures] = []
+        has_passed = await self._send_late_audit(commitment, compute_answer, signatures.append)
+        if (has_passed or signatures) and len(answers) == EXCHANGE_COUNT:
+            contents = tuple(map(bytes, answers))
+            await self._keep_late_audit(PassedLateAudit(commitment, contents, epoch, next(iter(signatures), None)))
+
+    async def _keep_late_audit(self, audit: PassedLateAudit | None) -> None:
+        self._late_audit = audit
+        await asyncio.to_thread(save_late_audit, self.store.work_directory, audit)
 
     async def _repeat_late_audit(self) -> None:
         """A recovery may have lost the pass. Without it, the site's next delta would make the timeout an offense."""
         if (audit := self._late_audit) is None or audit.epoch == (epoch := self.witness.get_epoch()):
             return
         has_passed = await self._send_late_audit(
-            audit.commitment, lambda challenge: asyncio.sleep(0, audit.answers[challenge.exchange_index])
+            audit.commitment,
+            lambda challenge: asyncio.sleep(0, audit.answers[challenge.exchange_index]),
+            lambda _: None,
         )
-        self._late_audit = audit._replace(epoch=epoch) if has_passed else None
+        await self._keep_late_audit(replace(audit, epoch=epoch) if has_passed else None)
 
     async def _send_late_audit(
-        self, commitment: Commitment, compute_answer: Callable[[Challenge], Awaitable[Bytes]]
+        self,
+        commitment: Commitment,
+        compute_answer: Callable[[Challenge], Awaitable[Bytes]],
+        keep_signatures: Callable[[PassSignatures], None],
     ) -> bool:
         try:
             async with PoolClient(self.pool.credentials, self.pool.connection.derive_options(None)) as pool:
                 pool.connection.set_node_urls(self.pool.connection.node_urls)
                 has_passed = await run_until_first(
-                    complete_late_audit(pool, commitment, compute_answer), self._wait_for_second_opening()
+                    complete_late_audit(pool, commitment, compute_answer, self.kept_rounds.read_blob, keep_signatures),
+                    self._wait_for_second_opening(),
                 )
         except (CoframeError, OSError) as error:
             logger.warning("the late audit has not passed", round=commitment.round_number, cause=str(error))
@@ -381,6 +396,9 @@ class SiteClient(PoolFollower):
             self.store.get_round_directory(record.round_number),
         )
 
+        late_audit = self._late_audit if record.version >= FIRST_LATE_AUDIT_VERSION else None
+        late_audit_signatures = late_audit.signatures if late_audit else None
+
         def build_submission() -> PreparedSubmission:
             self.store.remove_round_directories()
             create_directory(job.directory, PRIVATE_DIRECTORY_MODE)
@@ -402,6 +420,7 @@ class SiteClient(PoolFollower):
                 contribution.trace_root,
                 approves_base=contribution.approves_base,
                 has_reader_list=True if has_reader_list else UNSET,
+                late_audit_signatures=late_audit_signatures or UNSET,
             )
             signed = credentials.key.sign_message(commitment)
             warning, count = contribution.warning, contribution.transition_count
@@ -535,8 +554,9 @@ class SiteClient(PoolFollower):
         pending = self._get_pending_submission(outcome.result.message.round_number)
         entry = await self._record_outcome(self.pool, outcome, pending, failure)
         self.delay_cause = None
-        if outcome.revision and self._late_audit and self._late_audit.commitment.round_number < entry.round_number - 1:
-            self._late_audit = None  # The previous round may have closed before the pass.
+        late_audit = self._late_audit if outcome.revision and outcome.submission else None
+        if late_audit and late_audit.commitment.round_number < entry.round_number - 1:
+            await self._keep_late_audit(None)  # A recovery can still lose the first round that lists it.
         if pending is not None:
             await self.store.update_state(pending=None)
         await asyncio.to_thread(self.store.remove_round_directories)

@@ -284,7 +284,7 @@ class KeptRounds:
                 for blob in blobs or ():
                     while client.connection.is_uploading:
                         await asyncio.sleep(POLL_INTERVAL_S)
-                    if (content := await asyncio.to_thread(self._read_blob, blob)) is not None:
+                    if (content := await asyncio.to_thread(self.read_blob, blob)) is not None:
                         await _upload_content(pool, f"{format_lost_blobs_target(number)}/{blob.digest}", content)
                         logger.info("returned a blob that the pool had lost", round=number, size=blob.size)
             except CoframeError as error:
@@ -294,7 +294,7 @@ class KeptRounds:
         if errors:
             raise errors[0]
 
-    def _read_blob(self, blob: BlobRef) -> bytes | None:
+    def read_blob(self, blob: BlobRef) -> bytes | None:
         for path in self._get_path(blob.round_number).glob("*.bin"):
             with suppress(OSError):
                 if path.stat().st_size == blob.size and hash_bytes(content := path.read_bytes()) == blob.digest:

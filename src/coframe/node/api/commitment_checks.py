@@ -3,6 +3,7 @@
 from coframe.formats import get_round_format
 from coframe.node.state.ledger import RoundState
 from coframe.node.state.records import Records
+from coframe.protocol.challenges import FIRST_LATE_AUDIT_VERSION
 from coframe.protocol.commitments import verify_commitment
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment
@@ -28,6 +29,9 @@ async def check_commitment(records: Records, state: RoundState, signed: Signed[C
         message = (
             f"approves_base is {commitment.approves_base!r}, expected a boolean in format version {config.version}"
         )
+        raise RefusalError(Reason.MALFORMED_REQUEST, message)
+    if commitment.late_audit_signatures and config.version < FIRST_LATE_AUDIT_VERSION:
+        message = f"late_audit_signatures is set, but format version {config.version} has no late audits"
         raise RefusalError(Reason.MALFORMED_REQUEST, message)
     if commitment.payload_size > (limit := round_format.get_payload_size(config)):
         message = f"payload_size is {commitment.payload_size}, expected {limit} at most"

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
@@ -93,7 +94,9 @@ def _has_passed(keys: NodeKeys, progress: _Progress) -> bool:
 async def _build_status(context: ApiContext, progress: _Progress) -> LateAuditStatus:
     keys, report, commitment = context.runtime.keys, progress.report, progress.submission.commitment.message
     proofs = await context.admission.challenges.get_proofs(report.record, report.secret, commitment, progress.answers)
-    return LateAuditStatus(proofs, _needs_transcript(keys, progress), _has_passed(keys, progress))
+    has_passed = _has_passed(keys, progress)
+    attestation = progress.audit.attestation if has_passed and progress.audit else UNSET
+    return LateAuditStatus(proofs, _needs_transcript(keys, progress), has_passed, attestation)
 
 
 async def _check_answers(context: ApiContext, progress: _Progress, posted: LateAnswers) -> None:

@@ -188,7 +188,7 @@ async def end_aborted_round(ledger: Ledger, records: Records, state: RoundState,
     private_record, standings = await records.get_private_record(state), await records.get_standings(state)
     review = RoundReview({}, private_record.get_history())
     # With several regions, an abort changes no standing, and the next report lists the late audits.
-    late_audits = () if private_record.anchor_hash else await ledger.list_late_audits(state.round_number, standings)
+    late_audits = () if private_record.anchor_hash else await ledger.list_late_audits(state.round_number, standings, ())
     arguments = standings, submissions, attempts, Combination(None, abort), review
     report = build_report(state, private_record, *arguments, late_audits=late_audits)
     await records.store_message(report, state.round_number)

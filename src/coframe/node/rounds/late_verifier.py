@@ -64,18 +64,19 @@ class LateAuditVerifier:
         end = (body := await request.read()).index(b"\n")
         message, transcript = decode_message(body[:end], LateAuditRequest), memoryview(body)[end + 1 :]
         key = message.round_number, message.participant, message.answers
-        return build_reply(await self._results.get_result(key, partial(self._verify_in_turn, message, transcript)))
+        try:
+            return build_reply(await self._results.get_result(key, partial(self._verify_in_turn, message, transcript)))
+        except RefusalError as error:  # It is not cached, since the site may yet return its delta.
+            if not is_proof_of_absence(error, True):
+                raise
+            logger.warning("late_audit_unverifiable", round=message.round_number, cause=error.message)
+            return build_reply(False)
 
     async def _verify_in_turn(self, message: LateAuditRequest, transcript: memoryview) -> bool:
         self._request_count += 1
         try:
             async with self._lock:
                 return await self._verify_audit(message, transcript)
-        except RefusalError as error:
-            if not is_proof_of_absence(error, True):
-                raise
-            logger.warning("late_audit_unverifiable", round=message.round_number, cause=error.message)
-            return False
         finally:
             self._request_count -= 1
             if not self._request_count:

@@ -169,7 +169,7 @@ class ResultBuilder:
 
     async def _list_late_audits(self, sealed: SealedRound, standings: Mapping[str, Standing]) -> tuple[str, ...]:
         await self._seals.wait_for_close(sealed.state)
-        return await self._ledger.list_late_audits(sealed.state.round_number, standings)
+        return await self._ledger.list_late_audits(sealed.state.round_number, standings, sealed.submissions)
 
     async def _compute_ending(self, plan: Plan) -> tuple[RoundEnding, bool]:
         """Also return whether this node has stored every blob that the ending names."""

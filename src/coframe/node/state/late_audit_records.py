@@ -1,14 +1,15 @@
 """The stored progress of each site's newest late audit. Any host can write a record, so readers verify it."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, Message, decode_message
 from coframe.protocol.errors import RefusalError
-from coframe.protocol.late_audits import LateAnswers, LateAuditPass
+from coframe.protocol.late_audits import LateAnswers, LateAuditPass, is_pass_signed
 from coframe.protocol.members import Standing
+from coframe.protocol.rounds import Submission
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TrustRoot
 
@@ -35,15 +36,23 @@ def decode_late_audit(value: bytes | None) -> LateAudit | None:
 
 
 def select_passed_sites(
-    trust_root: TrustRoot, records: Mapping[str, bytes], standings: Mapping[str, Standing], report_round: int
+    trust_root: TrustRoot,
+    records: Mapping[str, bytes],
+    standings: Mapping[str, Standing],
+    report_round: int,
+    submissions: Sequence[Submission],
 ) -> tuple[str, ...]:
     """Return ``RoundReport.late_audits``. ``records`` were read after the close of ``report_round``."""
+    carried = {item.participant: item.commitment.message.late_audit_signatures for item in submissions}
 
     def has_passed(name: str, timeout_round: int) -> bool:
+        expected = LateAuditPass(timeout_round, name)
+        if (signatures := carried.get(name)) and is_pass_signed(trust_root, expected, signatures):
+            return True
         audit = decode_late_audit(records.get(LATE_AUDIT_PREFIX + name))
         if audit is None or not 0 < audit.report_round <= report_round:
             return False
-        return audit.is_attested(trust_root, LateAuditPass(timeout_round, name), trust_root.region_threshold)
+        return audit.is_attested(trust_root, expected, trust_root.region_threshold)
 
     return tuple(
         name for name, item in sorted(standings.items()) if item.timeout_round and has_passed(name, item.timeout_round)

@@ -510,7 +510,9 @@ class Ledger:
         expected = _build_state_conditions(state) | {key: previous}
         return await self._metadata.transact(expected, {key: encode_message(audit)})
 
-    async def list_late_audits(self, report_round: int, standings: Mapping[str, Standing]) -> tuple[str, ...]:
+    async def list_late_audits(
+        self, report_round: int, standings: Mapping[str, Standing], submissions: Sequence[Submission]
+    ) -> tuple[str, ...]:
         """Return ``RoundReport.late_audits``. The caller must know that round ``report_round`` has closed."""
         if self._keys is None or not any(standing.timeout_round for standing in standings.values()):
             return ()
@@ -518,7 +520,8 @@ class Ledger:
             records = await self._metadata.get_local_range(compute_prefix_range(LATE_AUDIT_PREFIX))
         else:
             records = await self._metadata.get_prefix(LATE_AUDIT_PREFIX)
-        return await asyncio.to_thread(select_passed_sites, self._keys.trust_root, records, standings, report_round)
+        arguments = self._keys.trust_root, records, standings, report_round, submissions
+        return await asyncio.to_thread(select_passed_sites, *arguments)
 
     # Slots.
 
