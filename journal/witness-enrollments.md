@@ -79,3 +79,6 @@ The search still has no node key changes, no workers that outlive a rollback, an
 | As many are revoked | A round opened, and was withheld | No round opens |
 | An upgrade from before 0.5.0 | W sites | All sites, or the root key |
 | Only one site holds a later revision of such a release | Adopted | The root key, unless the pool has one organization |
+
+A lead said that an opening can wait for retired witnesses while the status reports a serving pool. It does, but only until W organizations of the next roster are online. W is at most the quorum, so no round could be published before that.
+The successors are then appointed, and the status names the retired sites (`test_status_names_the_retired_witnesses_once_their_successors_run`). Nothing was changed.

@@ -8,7 +8,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - The offline copy of `pool/` that the manual asks for has a log. If 0.5.0 wrote it, it counts as an [original](enrollment-missing-from-log.md), also as the source of a restore.
 - A restore that is killed between its two claims leaves [two originals](restore-leaves-two-originals.md) until it is repeated. Seen. It also reads the source's log before it copies the blobs, so its output lacks what a running pool lets the source acknowledge meanwhile.
 - A recovering production pool with an uncertified node adopts a trial restore's chain from a shared root key file.
-- An administrator who is known only from an adopted log that is not final is not among `unstored_administrators`. A fork would need a second rollback.
+- A restore counts its own administrator's acknowledgment even if no earlier one has stored that [enrollment](recovered-enrollment-counts-as-stored.md). A fork would need a pool without witnesses, and then disks from before that enrollment.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
 - A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
 - A host that rewrites a slot faster than another node's watch can get [a second draw](one-host-knows-audit-seeds.md) from that node.
@@ -34,7 +34,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A balancer that hashes the source address returns a site to a hung node on every connection.
 - After `pool revert` to a much older revision, the sites object until they regain their lowest error.
 - After a rejoin in the same directory with a stopped daemon, the status asks for the daemon with the replaced key, which the join has deleted.
-- While no successor set is appointed, an opening can wait for retired witnesses although `reconcile` reports a serving pool.
 - 10-bit gray LeRobot video is refused with no override.
 - A join that is interrupted after it has stored the log may be unable to answer a recovery.
 - After one wrong refusal, each retry of an answer starts at offset 0. On a full disk, the copy after a growth leaves a partial `best-weights.bin`.

@@ -158,7 +158,9 @@ def build_initial_records(
         records[EXPIRED_ROUND_KEY] = str(expired_round)
     if manifest.retention_round_count:
         records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
-    recovery_records = build_restore_records(log, head.number, administrator.public_key if has_original_log else None)
+    other_names = {item.name for item in members if item.role is Role.ADMINISTRATOR} - {administrator.name}
+    restoring_key = administrator.public_key if has_original_log else None
+    recovery_records = build_restore_records(log, head.number, restoring_key, other_names)
     if log is not None and manifest.log is not UNSET:
         snapshot_index = max(entry.index for entry in log.entries if entry.is_snapshot)
         recovery_records |= build_gap_record(manifest.log.head.message.index, snapshot_index)

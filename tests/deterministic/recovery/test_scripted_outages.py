@@ -34,7 +34,7 @@ from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import Process
 from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.nodes import get_key, get_signer
-from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
+from tests.deterministic.recovery.disks import Snapshot, change_disks, start_nodes, stop_nodes, take_snapshot
 from tests.deterministic.recovery.scenario import DiskLoss, Moment, RecoveryScenario
 from tests.deterministic.recovery.schedule import SHORT_SILENCE, RecoverySchedule
 from tests.deterministic.recovery.sites import RestartableSite
@@ -389,6 +389,31 @@ class Script(RecoverySchedule):
         assert "Start the nodes from their newest disks" in describe_recovery(status)
         await self._run_final_round()
 
+    async def return_to_each_of_two_unstored_appointments(self) -> None:
+        """The second appointment follows more restarts than the first one and its own recovery do."""
+
+        async def appoint_sites() -> Snapshot:
+            for site in self._sites:
+                site.start()
+            await self._wait_for_moment(Moment("witnesses_appointed", 0, 0))
+            for site in self._sites:
+                site.stop()
+            assert all(site.log_file.log.head.message.epoch.era == 0 for site in self._sites)
+            return take_snapshot(self._pool)
+
+        self._start_command(self._wait_for_service)
+        await asyncio.sleep(1)
+        snapshot, first_disks = take_snapshot(self._pool), await appoint_sites()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        for _ in range(2):
+            self.restart_nodes()
+        self._start_command(self._wait_for_service)
+        second_disks = await appoint_sites()
+        for disks in (first_disks, second_disks):
+            self.restart_nodes(DiskLoss.ROLLBACK, disks)
+            self._start_command(self._wait_for_service)
+            await self.publish_revisions()
+
     async def roll_back_before_a_reissue(self) -> None:
         """The new holder alone must make nothing final, since the previous one and site0 resume the snapshot."""
         await self.publish_revisions()
@@ -482,6 +507,56 @@ class Script(RecoverySchedule):
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
         self._start_command(self._wait_for_service)
         await self.publish_revisions()
+
+    async def roll_back_twice_before_an_unstored_enrollment(self, loss: DiskLoss) -> None:
+        """The first administrator promises in both recoveries, and stores nothing in between.
+
+        A rollback learns the enrollments from a second administrator's log, and a restore the site's from its backup.
+        """
+        await self._start_command(PoolClient.get_member)
+        snapshot, client = take_snapshot(self._pool), create_client(self._pool, "admin")
+        if loss is DiskLoss.ROLLBACK:
+            second = Member("second", Role.ADMINISTRATOR, get_key("second").public_key)
+            await self._reader.start_task(client.put_members([second]))
+            client = create_client(self._pool, second.name)
+        await self._reader.start_task(self._enroll(client))
+        if loss is DiskLoss.ROLLBACK:
+            witness = Witness(client)
+            await self._reader.start_task(witness.synchronize_log())
+        self.restart_nodes(loss, snapshot if loss is DiskLoss.ROLLBACK else take_snapshot(self._pool))
+        if loss is DiskLoss.ROLLBACK:
+            await self._reader.start_task(witness.__aenter__())
+        await self._start_command(fetch_recovery_status)
+        witnesses = [Witness(create_client(self._pool, site.name), site.log_file) for site in self._sites[:2]]
+        for item in witnesses:  # They keep the log from before the enrollments.
+            await self._reader.start_task(item.synchronize_log())
+        self._sites[2].start()
+        await asyncio.sleep(20)
+        assert self._checker.state.is_serving
+        self._sites[2].stop()
+        if loss is DiskLoss.ROLLBACK:
+            witness.stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._start_command(self._wait_for_service)
+        await self.publish_revisions()
+
+    async def replace_sites_by_stopped_ones(self) -> None:
+        """Until the successors run, no round could reach its quorum, so the retired witnesses delay nothing."""
+        await self.publish_revisions()
+        await self._pause_rounds()
+        for site in self._sites:
+            site.stop()
+        (successor := await self._start_command(self._enroll)).stop()
+        for command in (self._revoke_first_sites, partial(self._set_last_round, last_round=None)):
+            await self._start_command(command)
+        await asyncio.sleep(10)
+        assert (await self._start_command(fetch_recovery_status)).state == "serving"
+        successor.start()
+        await asyncio.sleep(2)
+        status = await self._start_command(fetch_recovery_status)
+        assert (status.state, status.retired_sites) == ("awaiting_acknowledgments", ("site0", "site1"))
+        await self._start_command(self._sign_discontinuity)
+        await self.publish_revisions((2,))
 
     async def store_an_enrollment_later(self, rolls_back_administrator: bool = False) -> None:
         await self._start_command(PoolClient.get_member)
@@ -871,6 +946,19 @@ def test_administrator_that_is_rolled_back_with_the_nodes_starts_no_second_chain
 
 def test_administrator_whom_no_earlier_one_has_stored_starts_no_second_chain():
     run_script(Script.roll_back_before_an_unstored_administrator)
+
+
+@pytest.mark.parametrize("loss", [DiskLoss.ROLLBACK, DiskLoss.RESTORE])
+def test_enrollment_that_only_a_recovered_log_has_starts_no_second_chain(loss):
+    run_script(partial(Script.roll_back_twice_before_an_unstored_enrollment, loss=loss))
+
+
+def test_unstored_appointment_outranks_no_final_entry_of_its_era():
+    run_script(Script.return_to_each_of_two_unstored_appointments)
+
+
+def test_status_names_the_retired_witnesses_once_their_successors_run():
+    run_script(Script.replace_sites_by_stopped_ones)
 
 
 def test_enrollment_that_no_administrator_has_stored_starts_no_second_chain():

@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 import structlog
@@ -90,12 +91,31 @@ def verify_superseding_message(trust_root: TrustRoot, report: WitnessReport, sta
         return trust_root.verify_stored_message(signed)
 
 
+def find_rival_appointment(trust_root: TrustRoot, report: WitnessReport, state: LogState) -> Epoch | None:
+    """Return the epoch in which a run of an earlier era may have appointed sites, if this recovery does not exceed it.
+
+    That epoch needs no promises, so only the run's own one shows its number. A replaced key may have signed that, and
+    so the distance is bounded. See journal/bugs/unstored-appointment-outranks-final-log.md.
+    """
+    if state.is_serving or report.promise is None or (claim := report.promise.message).pool != trust_root.pool_id:
+        return None
+    epoch, number = state.mode.epoch, claim.epoch.number + 1
+    max_number = (state.tail.epoch or epoch).number + MAX_REPLACED_KEY_EPOCH_COUNT
+    if claim.epoch.era < epoch.era and epoch.number <= number <= max_number:
+        with suppress(RefusalError):
+            trust_root.verify_stored_message(report.promise)
+            return replace(epoch, number=number)
+    return None
+
+
 async def _check_report(context: ApiContext, report: WitnessReport) -> LogState:
     """Return the log's state, after starting a recovery if ``report`` proves that the pool has been superseded."""
-    log = context.ledger.log
+    log, trust_root = context.ledger.log, context.runtime.keys.trust_root
+    while (rival := find_rival_appointment(trust_root, report, state := log.state)) is not None:
+        if await log.swap_state(state, state.apply_event(Restarted(secrets.token_hex(32), rival))) is None:
+            await log.refresh()
     if find_superseding_message(report, log.state) is None:
         return log.state
-    trust_root = context.runtime.keys.trust_root
     while (verified := verify_superseding_message(trust_root, report, state := await log.refresh())) is not None:
         pool_id, epoch = verified.pool, verified.epoch
         if pool_id != trust_root.pool_id:

@@ -124,7 +124,9 @@ def advance_mode(mode: PoolMode, event: ModeEvent) -> PoolMode:
     """Return the mode after ``event``. It is ``mode`` itself if the event does not apply."""
     match mode, event:
         case _, Restarted(nonce, promised_epoch):
-            return AdoptingLog(choose_next_epoch(max(mode.epoch, promised_epoch or mode.epoch), nonce))
+            known = mode.epoch, promised_epoch or mode.epoch
+            highest = replace(max(known), number=max(epoch.number for epoch in known))  # Of any era.
+            return AdoptingLog(choose_next_epoch(highest, nonce))
         case AwaitingWitnesses() | Resuming(), InputChanged():
             return AdoptingLog(mode.epoch)
         case AdoptingLog(), LogInstalled(plan):

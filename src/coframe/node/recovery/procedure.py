@@ -5,7 +5,7 @@ continues, and a new input ends the attempt that did not see it.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import structlog
@@ -44,13 +44,14 @@ from coframe.node.recovery.unlogged_heads import FIRST_LOGGED_VERSION, count_mis
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state import ledger
 from coframe.node.state.archives import ArchiveMarkers
+from coframe.node.state.enrollments import COUNT_PREFIX
 from coframe.node.state.ledger import Ledger, RoundState, Slot, advance_settings, build_slot_record, format_numbered_key
 from coframe.node.state.node_set import repeat_node_request
 from coframe.node.state.records import Records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.witnesses import WitnessChange, WitnessSet, choose_witnesses
 from coframe.storage.blobs.presence import has_blob
@@ -102,6 +103,7 @@ class _ReplayedLog:
     records: dict[str, bytes]  # Empty if the stored ones take their role: the pool has no log, or a damaged one.
     round_states: list[RoundState]
     final_revisions: set[int]  # Those that a final entry publishes.
+    pending_keys: set[str] = field(default_factory=set)  # Of the records in entries that are not known to be final.
 
 
 def diff_member_records(
@@ -118,6 +120,21 @@ def diff_member_records(
             elif old is not None and old.public_key and (new is None or new.invitation_hash == old.invitation_hash):
                 deletions.append(ledger.MEMBER_KEY_PREFIX + old.public_key)  # The site can repeat its abandoned join.
     return puts, [key for key in deletions if key not in puts]
+
+
+def list_new_administrators(stored: Mapping[str, bytes], adopted: Mapping[str, bytes], keys: Iterable[str]) -> set[str]:
+    """Return the administrators among the records ``keys`` whose enrollment in ``adopted`` differs from ``stored``."""
+
+    def get_enrollment(records: Mapping[str, bytes], key: str) -> tuple[str, str | None, bytes | None] | None:
+        member = decode_message(records[key], Member) if key in records else None
+        if member is None or member.role is not Role.ADMINISTRATOR or member.is_revoked:
+            return None
+        return member.name, member.invitation_hash, records.get(COUNT_PREFIX + member.name)
+
+    changed_keys = [key for key in keys if key.startswith(ledger.MEMBER_PREFIX) and stored.get(key) != adopted[key]]
+    return {
+        new[0] for key in changed_keys if (new := get_enrollment(adopted, key)) and new != get_enrollment(stored, key)
+    }
 
 
 class Recovery:
@@ -145,6 +162,8 @@ class Recovery:
                 replayed.round_states.append(decode_message(replayed.records[ledger.STATE_KEY], RoundState))
             if entry.revision is not None and entry.index <= state.final_index:
                 replayed.final_revisions.add(entry.revision.number)
+            if entry.index > state.final_index:
+                replayed.pending_keys.update(content.records)
         return replayed
 
     async def install_log(self, state: LogState) -> None:
@@ -156,6 +175,10 @@ class Recovery:
         adopted = {key: stored[key] for key in stored if key.startswith(ledger.KEY_WITHDRAWAL_PREFIX)} | adopted
         adopted[ledger.STATE_KEY] = stored[ledger.STATE_KEY]
         adopted[ledger.SETTINGS_KEY] = encode_message(await self._recover_settings(stored, adopted))
+        if state.unstored_index and (names := list_new_administrators(stored, adopted, replayed.pending_keys)):
+            # Before their keys count, since no earlier administrator may have stored their enrollment.
+            names.update(state.unstored_administrators or ())
+            await writer.commit(replace(state, unstored_administrators=tuple(sorted(names))), {})
         index_puts, index_deletions = diff_member_records(stored, adopted)
         deletions = sorted(stored.keys() - adopted.keys())
         # In this order, each stored member's key is in the index at all times.

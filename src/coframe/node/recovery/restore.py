@@ -1,7 +1,9 @@
 """The log records with which a restored pool starts. From there on a restore is a start from old disks."""
 
 import secrets
+from collections.abc import Iterable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, build_entry_records
@@ -21,12 +23,16 @@ EARLIER_PREFIXES = (EARLIER_READ_ONLY_KEY, "restore/", "start_check/")
 
 
 def build_restore_records(
-    log: LogSegment | None, head_revision: int, restoring_key: str | None = None
+    log: LogSegment | None,
+    head_revision: int,
+    restoring_key: str | None = None,
+    other_administrators: Iterable[str] = (),
 ) -> dict[str, bytes]:
     """A backup of a release before 0.5.0 has no ``log``.
 
     A restore compares the backup's log with that of the administrator with ``restoring_key``, which is as good as
-    that one's answer.
+    that one's answer. Nothing shows that an administrator has stored the enrollments in entries that are not final,
+    among which may be those of ``other_administrators``.
     """
     if log is None:
         epoch, tail, final_index, records = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0, dict[str, bytes]()
@@ -35,6 +41,9 @@ def build_restore_records(
         epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
     records[HELD_NODE_REQUEST_KEY] = b""  # The restore has chosen the nodes.
     state = LogState(0, AdoptingLog(epoch), tail, final_index, head_revision)
+    if tail.index > final_index:
+        names = tuple(sorted(other_administrators))
+        state = replace(state, unstored_index=tail.index, unstored_administrators=names or UNSET)
     if restoring_key is not None:
         state = replace(state, contact_ms=get_unix_time_ms(), restoring_key=restoring_key)
     return records | {LOG_STATE_KEY: encode_message(state)}
