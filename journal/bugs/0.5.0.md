@@ -1,7 +1,7 @@
 # The bugs of 0.5.0
 
 Every bug that was found in 0.5.0 or in its fixes, with its outcome. Each entry says who found it, how it showed, the cause, the fix, the test and the cost. The README's [known issues](../../README.md#known-issues) describe what is open.
-An ID names a tester's report and a number in it. The reports named `second` and `third` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug. [The leads](0.5.0-leads.md) are listed apart.
+An ID names a tester's report and a number in it. The reports named `second`, `third` and `fourth` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug. [The leads](0.5.0-leads.md) are listed apart.
 
 | ID | Outcome | Entries |
 |---|---|---|
@@ -164,6 +164,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | third operator 1 | fixed | [restore-skips-later-administrator](restore-skips-later-administrator.md) |
 | third operator 2 | fixed | [earlier-release-blocks-founding](earlier-release-blocks-founding.md) |
 | third operator 3 | fixed | [lost-report-blocks-backups](lost-report-blocks-backups.md) |
+| fourth clients 1 | fixed | [old-directory-reverts-export](old-directory-reverts-export.md) |
 | known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
 | known 3 | fixed in part | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |

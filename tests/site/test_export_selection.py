@@ -1,6 +1,7 @@
 """``export_revision`` pins a site's exports, or keeps them from getting worse."""
 
 import asyncio
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -16,7 +17,8 @@ from coframe.site.export_selection import SELECTED_WEIGHTS_FILE_NAME
 from coframe.site.site_model import SiteModel
 from coframe.site.status import read_status
 from tests.site.conftest import MODEL
-from tests.site.test_agent import run_audited_round
+from tests.site.mock_pool import wait_until
+from tests.site.test_agent import run_audited_round, start_agent
 from tests.site.test_commands import run_command
 from tests.site.test_witness import discard_rounds
 from tests.site.view_logs import write_view_logs
@@ -121,3 +123,19 @@ async def test_unavailable_pinned_revision_costs_no_round(pool, site_directory, 
             await run_audited_round(pool, site_directory, export_path=tmp_path / "model", export_revision=1)
     status = await run_command("site", "status", "-d", site_directory)
     assert "no node serves the revision that export_revision selects" in status
+
+
+async def test_old_copy_of_the_directory_exports_no_earlier_revision(pool, site_directory, tmp_path):
+    settings = {"export_path": (path := tmp_path / "model")}
+    await run_audited_round(pool, site_directory, **settings)
+    shutil.copytree(site_directory, copy := tmp_path / "copy")
+    await run_audited_round(pool, site_directory, **settings)
+    shutil.rmtree(site_directory)
+    copy.rename(site_directory)
+    number = pool.open_round().round_number
+    agent = start_agent(site_directory, **settings)
+    await wait_until(lambda: pool.is_audited(number) or agent.done())
+    exported_in_round = read_revision(path)
+    pool.end_round()
+    await agent
+    assert (exported_in_round, read_revision(path)) == (2, 3)

@@ -1,6 +1,8 @@
 """The daemon behind ``coframe site run``: it takes part in every round until it is stopped."""
 
 import asyncio
+import math
+import os
 import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
@@ -170,6 +172,9 @@ class SiteAgent:
         self._monitor = monitor or SettingsMonitor(directory)
         self._needs_restart = False
         self._exported_revision: Revision | None = None
+        # The directory may be an old copy. So an existing export stays until the head has reached this number.
+        has_export = any(path and os.path.exists(path) for path in (settings.export_path, settings.tuned_export_path))
+        self._min_revision_number = math.inf if has_export else 0
         self._scored_revision: Revision | None = None
         self._needs_tuning = settings.tuned_export_path is not None  # The file may be of other settings or logs.
         self._export_writer = ExportWriter(directory, settings)
@@ -401,6 +406,8 @@ class SiteAgent:
             return
         needs_jobs = head != self._scored_revision if self._has_ended_round else self._needs_tuning
         with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported or scored"):
+            if await self._is_outdated(site, head):
+                return
             if not (needs_export or needs_jobs):
                 await self._export_writer.update_export()  # Training can have fitted the first rotation.
                 return
@@ -438,6 +445,13 @@ class SiteAgent:
                 self._exported_revision = head
             await self._export_writer.update_export()
             check_export_paths(self._settings)  # The tuned export is written later, by a background job.
+
+    async def _is_outdated(self, site: SiteClient, head: Revision) -> bool:
+        """Return whether the pool had a later revision than ``head`` when this daemon first asked, and still has."""
+        if head.number < self._min_revision_number:
+            current = await run_until_first(site.pool.get_head(), site.raise_on_outage("the newest revision"))
+            self._min_revision_number = min(self._min_revision_number, current.message.number)
+        return head.number < self._min_revision_number
 
     def _start_scoring(self, site: SiteClient, model: SiteModel) -> None:
         record, may_report = site.store.state.record, not self._is_declining
