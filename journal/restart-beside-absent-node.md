@@ -37,3 +37,14 @@ Three real nodes and three online sites, on four cores of a machine at a load of
 | Paused, so every probe of it takes its timeout | Stopped in order and started | 16.6, 18.0, 18.2 |
 
 The first test of the stale survivor also passed with the rule removed, because it waited for a log line that an earlier start had written. It now gives the wrong founding 12 s to happen, and fails without the rule.
+
+## A second crash before the removal
+
+`experiments/complete_voter.patch` counts the restarted node as a survivor if its log has the epoch of the survivor and every entry that the survivor has applied. The guess was that an old disk lacks some of those.
+
+| Three real nodes, without workers | Result of three runs |
+|---|---|
+| B and C are killed at once, and B starts | A quorum after 3.1, 3.3 and 3.8 s. Without the patch, the pool waits. |
+| A is paused, B's disk is saved, B and C commit a record, C is killed, B returns to that disk, A resumes | **The record was lost in two runs.** In the third the pool waited. |
+
+A snapshot from A's absence has all that A knows, so the patch lost. Asking the sites *before* a new epoch remains unbuilt: no worker runs without a quorum, and a promise lists no receipts, which sites of 0.5.0 could not add.
