@@ -6,7 +6,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 - A [competing chain](key-sets-in-a-recovery.md) with a later root is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
 - The offline copy of `pool/` that the manual asks for has a log. If 0.5.0 wrote it, it counts as an [original](enrollment-missing-from-log.md), also as the source of a restore.
-- A restore that is killed between its two claims leaves [two originals](restore-leaves-two-originals.md) until it is repeated. Seen. It also reads the source's log before it copies the blobs, so its output lacks what a running pool lets the source acknowledge meanwhile.
 - A recovering production pool with an uncertified node adopts a trial restore's chain from a shared root key file.
 - A restore counts its own administrator's acknowledgment even if no earlier one has stored that [enrollment](recovered-enrollment-counts-as-stored.md). A fork would need a pool without witnesses, and then disks from before that enrollment.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
@@ -45,8 +44,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - While a recovery lacks headers or has no log, a revoked node key with a member's key can store any number of them, and each request restarts the adoption.
 - A core worker that restarts every few seconds resets its node's overdue time. If all do, no stall is reported.
 - Seen: the `pool status` that ends a recovery after a long sleep still prints "read-only", and points to `log_step_failed`. A rollback before a final rotation left an unused `credentials.next.json` at the site.
-- A restore retires no certificate of the lost nodes' disks.
-- An `add-node` with other hosts that the pool refuses has already retired the certificates of a pending request's nodes.
 - A node that regains its quorum may answer a revoked member until its watch delivers the revocation. One run with a suspended etcd member did not show it.
 - `test_route_guards.py` sends no body to the routes for round copies and lost blobs, so it checks neither for a slow body or a revocation during it.
 

@@ -308,6 +308,8 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [growth-stalls-without-certificates](growth-stalls-without-certificates.md) |
 | A lead, or a find in or during a fix | fixed | [removed-node-indexes-past-node-set](removed-node-indexes-past-node-set.md) |
 | A lead, or a find in or during a fix | fixed | [cutoff-refuses-honest-node](cutoff-refuses-honest-node.md) |
+| A lead, or a find in or during a fix | fixed | [interrupted-restore-leaves-two-originals](interrupted-restore-leaves-two-originals.md) |
+| A lead, or a find in or during a fix | fixed | [restore-keeps-lost-certificates](restore-keeps-lost-certificates.md) |
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |

@@ -9,7 +9,7 @@
 
 **Cause.** The output became the original, and the source stayed one. The source has the same key, but not the entries that the output acknowledges.
 
-**Fix.** The restore's last step marks the source as a copy. A read-only source cannot record that, so its output is a copy.
+**Fix.** The restore marks the source as a copy, [before its output can answer](interrupted-restore-leaves-two-originals.md). A read-only source cannot record that, so its output is a copy.
 
 | Option | Why it lost |
 |---|---|

@@ -11,9 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin import key_changes, node_changes, pki, pool_directory, retired_certificates
+from coframe.admin.backup import Backup, write_backup
 from coframe.admin.key_rotation import rotate_certificates
 from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.pool_directory import create_pool
+from coframe.admin.ports import allocate_loopback_address
+from coframe.admin.restored_pool import restore_pool
 from coframe.admin.root_key import get_root_key_path
 from coframe.client.credentials import load_credentials
 from coframe.node.node_directory import NodeDirectory, get_node_directory
@@ -21,10 +24,11 @@ from coframe.node.settings import read_node_set
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.key_changes import KEYS_PATH, KeyStatus
 from coframe.protocol.key_offers import KeyOffer, sign_offer
-from coframe.protocol.nodes import NODES_PATH, NodeSetStatus
+from coframe.protocol.nodes import NODES_PATH, NodeAddress, NodeSetStatus
 from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.trust import TRUST_PATH
 from tests.support.definitions import create_short_definition
+from tests.support.pool import PoolFixture
 
 REQUEST_ID = "1" * 64
 
@@ -36,6 +40,7 @@ class FakeClient:
     directory: Path
     node_count: int = 5
     offers: list[KeyOffer] = field(default_factory=list)
+    pending_target: tuple[NodeAddress, ...] = ()
 
     def __post_init__(self) -> None:
         self.use_credentials(self.directory / "admin")
@@ -56,6 +61,7 @@ class FakeClient:
         elif path == NODES_PATH:
             node_set = read_node_set(get_node_directory(self.directory, 0))
             node_set = replace(node_set, nodes=node_set.nodes[:3], serving_count=3, target=node_set.nodes[:3])
+            node_set = replace(node_set, target=self.pending_target or node_set.target)
             return NodeSetStatus(node_set, None) if method == "GET" else replace(node_set, target=message.target)
         return None
 
@@ -106,6 +112,27 @@ async def test_disk_of_a_removed_node_gets_no_key_certified(client, is_rotation)
     await client.remove_nodes(5)  # As `cluster up` does, which deletes the removal's cutoffs.
     assert not await client.is_certified(removed, 4, is_rotation)
     assert await client.is_certified(client.read_key_pair(4), 4, is_rotation)
+
+
+@pytest.mark.parametrize("outcome", ["refused", "accepted", "interrupted"])
+async def test_only_accepted_other_hosts_retire_the_nodes_of_a_pending_request(client, monkeypatch, outcome):
+    async def fail_request(*_: object) -> None:
+        raise CoframeError("no reply")
+
+    await client.remove_nodes(3)
+    client.pending_target = (await node_changes.add_nodes(client, client.directory, node_count=5)).target
+    pending, addresses = client.read_key_pair(4), [allocate_loopback_address() for _ in range(2)]
+    if outcome != "accepted":
+        with monkeypatch.context() as patch, pytest.raises(CoframeError, match="no reply"):
+            patch.setattr(node_changes, "_request_target", fail_request)
+            await node_changes.add_nodes(client, client.directory, addresses)
+    if outcome == "interrupted":
+        client.pending_target = (*client.pending_target[:3], *addresses)
+    if outcome != "refused":
+        await node_changes.add_nodes(client, client.directory, addresses)
+    await client.remove_nodes(5)
+    assert await client.is_certified(pending, 4) == (outcome == "refused")
+    assert await client.is_certified(client.read_key_pair(4), 4)
 
 
 async def test_nodes_are_certified_after_a_request_from_another_pool_directory(client, tmp_path, monkeypatch):
@@ -201,3 +228,14 @@ def test_damaged_root_key_stops_no_replacement(client, tmp_path):
     node_changes.store_rotated_authority(client.directory, client.root_key_path)
     node_changes.write_replacement_node(client.directory, 2, tmp_path / "replacement")
     assert NodeDirectory(tmp_path / "replacement").api_key_pair_path.exists()
+
+
+async def test_restore_retires_the_lost_disks_only_for_its_output(tmp_path):
+    async with PoolFixture(tmp_path / "pool", 1) as pool:
+        await pool.start_nodes()
+        await write_backup(pool.administrator, tmp_path / "backup")
+    restore_pool(Backup(tmp_path / "backup"), pool.directory, tmp_path / "restored")
+    source, restored = FakeClient(pool.directory, 1), FakeClient(tmp_path / "restored", 1)
+    assert not await restored.is_certified(source.read_key_pair(0), 0)
+    assert await restored.is_certified(restored.read_key_pair(0), 0)
+    assert await source.is_certified(source.read_key_pair(0), 0)

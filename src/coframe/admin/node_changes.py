@@ -136,6 +136,11 @@ def _check_unused_directory(directory: NodeDirectory, pool: str) -> None:
         check_empty_directory(directory.path)
 
 
+def _read_address(node_directory: Path) -> NodeAddress | None:
+    """After an ``add-node`` that was interrupted after its request, it differs from the requested address."""
+    return read_settings_file(node_directory).address if (node_directory / SETTINGS_FILE_NAME).exists() else None
+
+
 async def add_nodes(
     client: PoolClient, pool_directory: Path, addresses: Sequence[NodeAddress] = (), node_count: int | None = None
 ) -> NodeSet:
@@ -165,10 +170,15 @@ async def add_nodes(
     running = await fetch_node_storage(client)
     options = {node_index: _choose_settings(pool_directory, node_index, running) for node_index in paths}
     check_pool_directory(client, pool_directory)
-    # The directory of a pending request may already run on its host.
-    new_indices = [index for index in paths if current.target[index : index + 1] != (target[index],)]
-    retire_certificates(pool_directory, new_indices, client.credentials.directory)
+    retire_certificates(pool_directory, range(len(current.target), node_count), client.credentials.directory)
     node_set = await _request_target(client, pool_directory, current, tuple(target))
+    # The directory of a pending request may already run on its host, so only an accepted other address retires it.
+    moved_indices = [
+        index
+        for index, address in enumerate(current.target[first_index:node_count], first_index)
+        if {address, _read_address(paths[index]) or address} != {target[index]}
+    ]
+    retire_certificates(pool_directory, moved_indices, client.credentials.directory)
     for node_index, path in paths.items():
         _write_node(pool_directory, node_set, node_index, options[node_index], path)
     return node_set

@@ -18,6 +18,7 @@ from coframe.admin.pool_directory import (
     AUTHORITY_DIRECTORY_NAME,
     INCOMPLETE_MARKER_NAME,
     check_empty_directory,
+    choose_cutoffs,
     claim_blob_directory,
     create_node_authority,
     load_current_authorities,
@@ -25,10 +26,11 @@ from coframe.admin.pool_directory import (
     write_node_directory,
 )
 from coframe.admin.restored_blobs import BlobPlacement
+from coframe.admin.retired_certificates import read_cutoffs, save_cutoffs
 from coframe.admin.root_key import RootKeyFile, get_root_key_path, read_root_key
 from coframe.client.credentials import Credentials, confirm_root, load_credentials, save_credentials
 from coframe.client.log_file import LogFile
-from coframe.client.original_directory import is_original, write_claim
+from coframe.client.original_directory import CLAIM_FILE_NAME, is_original, release_claim, write_claim
 from coframe.node.keys.key_files import save_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.node_set_hashes import mark_node_set_absent
@@ -46,7 +48,8 @@ from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.events import describe_member_change
-from coframe.protocol.members import Member, Role
+from coframe.protocol.key_offers import merge_cutoffs
+from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_log import LogSegment, WitnessLog
 from coframe.protocol.signatures import SigningKey
@@ -54,6 +57,7 @@ from coframe.protocol.trust import TrustRoot
 from coframe.replay.history_checks import locate_errors
 from coframe.replay.pool_history import ProgressCallback
 from coframe.storage.files import (
+    PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
     create_directory,
     fsync_directory,
@@ -191,10 +195,21 @@ def _list_incomplete_output(output_directory: Path, pool_directory: Path, pool: 
     return paths
 
 
-def _start_output(output_directory: Path, incomplete_paths: Collection[Path], pool: str) -> None:
+def _return_claim(restored_directory: Path, admin_directory: Path, identity: PoolIdentity) -> None:
+    """Move the claim of an interrupted restore's output back to the source, unless the source lacks its log."""
+    if (restored_directory / CLAIM_FILE_NAME).exists() and release_claim(restored_directory, identity):
+        logs = [LogFile(path, Role.ADMINISTRATOR).read_log() for path in (restored_directory, admin_directory)]
+        if logs[0] == logs[1] and os.access(admin_directory, os.W_OK):
+            write_claim(admin_directory, identity.pool_id)
+
+
+def _start_output(
+    output_directory: Path, incomplete_paths: Collection[Path], admin_directory: Path, identity: PoolIdentity
+) -> None:
     with ExitStack() as stack:
         for path in incomplete_paths:
             stack.enter_context(lock_node_directory(NodeDirectory(path)))
+        _return_claim(output_directory / ADMIN_DIRECTORY_NAME, admin_directory, identity)
         for path in incomplete_paths:
             (path / SETTINGS_FILE_NAME).unlink(missing_ok=True)  # First, so that no partly deleted node can start.
             shutil.rmtree(path)
@@ -202,7 +217,7 @@ def _start_output(output_directory: Path, incomplete_paths: Collection[Path], po
         path.unlink()
     create_directory(output_directory)
     if not incomplete_paths:  # Not atomically: a temporary file alone would look like foreign content.
-        write_files(output_directory, {INCOMPLETE_MARKER_NAME: pool.encode()}, PRIVATE_FILE_MODE)
+        write_files(output_directory, {INCOMPLETE_MARKER_NAME: identity.pool_id.encode()}, PRIVATE_FILE_MODE)
 
 
 def restore_pool(
@@ -236,13 +251,14 @@ def restore_pool(
             "if a release before 0.4.0 wrote it, pass --allow-unsigned"
         )
     all_settings = read_target_settings(pool_directory, node_count)
-    stored_log = LogFile(admin_directory, Role.ADMINISTRATOR).read_log()
+    source_log_file = LogFile(admin_directory, Role.ADMINISTRATOR)
     # The output replaces the source as the original, which a read-only source cannot record.
     has_original_log = is_original(admin_directory, credentials.identity) and os.access(admin_directory, os.W_OK)
     credentials, administrator = _choose_administrator(backup.manifest.members, credentials)
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
-    log, enrollment = _choose_log(backup, stored_log, trust_root), _sign_enrollment(administrator, root_key, trust_root)
+    log = _choose_log(backup, source_log_file.read_log(), trust_root)
+    enrollment = _sign_enrollment(administrator, root_key, trust_root)
     if enrollment is UNSET and administrator not in backup.manifest.members and trust_root.region_threshold > 1:
         placement.warnings.append(
             "the pool's current root key has not signed the new administrator's key, so no round opens until "
@@ -251,33 +267,45 @@ def restore_pool(
     initial_records = build_initial_records(backup, log, administrator, expired_round, enrollment, has_original_log)
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_current_authorities(pool_directory, trust_root.chain, root_key_path)
-    authorities = authorities._replace(node=create_node_authority())
+    # Only the output retires the lost disks' certificates, since the source's pool still runs after a trial.
+    stored_cutoffs = merge_cutoffs(authorities.cutoffs, read_cutoffs(admin_directory))
+    cutoffs = choose_cutoffs(pool_directory, (item.node_index for item in all_settings), stored_cutoffs)
+    authorities = authorities._replace(node=create_node_authority(), cutoffs=merge_cutoffs(stored_cutoffs, cutoffs))
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
 
-    _start_output(output_directory, incomplete_paths, pool)
+    _start_output(output_directory, incomplete_paths, admin_directory, credentials.identity)
     directories = [NodeDirectory(get_node_directory(output_directory, item.node_index)) for item in all_settings]
     for directory in directories:
         write_initial_records(directory, initial_records)
         mark_node_set_absent(directory.path)  # A surviving machine's nodes.json then fails its check.
     placement.copy_blobs([directory.blobs_directory for directory in directories], on_progress)
-    # Last, so that no node of an interrupted restore can start.
     authorities.save(output_directory)
+    restored_directory = output_directory / ADMIN_DIRECTORY_NAME
+    create_directory(restored_directory, PRIVATE_DIRECTORY_MODE)
+    write_claim(restored_directory, pool, is_original=False)  # Without a claim, it could count as an original.
     node_urls = tuple(settings.get_api_url(settings.node_index) for settings in all_settings)
-    save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials.with_node_urls(node_urls))
+    save_credentials(restored_directory, credentials.with_node_urls(node_urls))
+    save_cutoffs(restored_directory, cutoffs)
     if trust_root.chain is not None:
-        restored = load_credentials(output_directory / ADMIN_DIRECTORY_NAME)
-        confirm_root(restored, trust_root.chain, trust_root.chain.list_fingerprints()[-1])
+        confirm_root(load_credentials(restored_directory), trust_root.chain, trust_root.chain.list_fingerprints()[-1])
     if root_key is not None and root_key_path is None:
-        write_record(get_root_key_path(output_directory / ADMIN_DIRECTORY_NAME), root_key.record)
-    write_claim(output_directory / ADMIN_DIRECTORY_NAME, credentials.identity.pool_id, has_original_log)
-    LogFile(output_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).update_log(stored_log, lambda log: log)
+        write_record(get_root_key_path(restored_directory), root_key.record)
+    # The source gives up its claim before its log is read and before the output can answer, so an interruption
+    # leaves at most one original. It may have acknowledged further entries while the blobs were copied.
+    has_claim = release_claim(admin_directory, credentials.identity)
+    stored_log = source_log_file.read_log()
+    if (final_log := _choose_log(backup, stored_log, trust_root)) != log or has_claim != has_original_log:
+        initial_records = build_initial_records(backup, final_log, administrator, expired_round, enrollment, has_claim)
+        for directory in directories:
+            write_initial_records(directory, initial_records)
+    LogFile(restored_directory, Role.ADMINISTRATOR).update_log(stored_log, lambda log: log)
+    write_claim(restored_directory, pool, has_claim)
+    # Last, so that no node of an interrupted restore can start.
     for directory, settings in zip(directories, all_settings, strict=True):
         if trust_root.chain is not None:  # Each node generates a new key, which `pool reconcile` certifies.
             save_trust_chain(directory, trust_root.chain)
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_blob_directory(directory, settings.node_index)
-    if has_original_log:  # The source will lack the entries that the output acknowledges.
-        write_claim(admin_directory, pool, is_original=False)
     (output_directory / INCOMPLETE_MARKER_NAME).unlink()
     fsync_directory(output_directory)
     return placement

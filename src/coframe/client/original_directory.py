@@ -62,6 +62,19 @@ def is_original(directory: Path, identity: PoolIdentity) -> bool:
     return False
 
 
+def release_claim(directory: Path, identity: PoolIdentity) -> bool:
+    """Make a writable original a copy, and return whether it was one. Of concurrent callers, at most one gets True.
+
+    Its log, if read after this call, has every entry that the directory has acknowledged or will acknowledge.
+    """
+    if not os.access(directory, os.W_OK):
+        return False
+    with lock_file(directory / LOCK_FILE_NAME):
+        if was_original := is_original(directory, identity):
+            _write_claim(directory, identity.pool_id, is_original=False)
+    return was_original
+
+
 def resolve_original(directory: Path, identity: PoolIdentity) -> bool:
     """Return ``is_original``, and store a missing claim. Call it before the log is stored, which changes the result."""
     if not (directory / CLAIM_FILE_NAME).exists() and os.access(directory, os.W_OK):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from coframe.client.credentials import Credentials
 from coframe.client.log_file import LOG_FILE_NAMES, LogFile
-from coframe.client.original_directory import resolve_original
+from coframe.client.original_directory import is_original, resolve_original
 from coframe.client.transport import PoolClient
 from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier
@@ -251,7 +251,8 @@ def create_witness(client: PoolClient, directory: Path) -> Witness:
     file = LogFile(directory, Role.ADMINISTRATOR)
     if os.access(directory, os.W_OK):
         witness = Witness(client, file)
-        witness.may_vouch = lambda: has_claim
+        # A restore can take the claim while the witness runs.
+        witness.may_vouch = lambda: has_claim and is_original(directory, client.credentials.identity)
         return witness
     stored = file.read_log()
     witness = Witness(client)
