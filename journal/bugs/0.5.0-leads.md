@@ -17,7 +17,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - Beside one unusual honest site, the review of version 6 [spares a made-up coalition](coalition-penalizes-honest-sites.md) that version 5 penalizes. Seen.
 - Five of 8 honest sites with half the contrast raised the error in 15 of 15 rounds, and `pool explain` had no known cause. In larger pools, [a growth or a recipe change](../long-runs.md#results) can raise it by 0.02 for a round. Seen.
 - The sites' round copies can hide a loss on the nodes from an older case script, as they did from `stale_survivor_loses_deltas.py`.
-- After an archive's loss, the status counted 91 lost blobs, and a new backup 97. Seen.
 
 ## Possible outages
 

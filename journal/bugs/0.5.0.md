@@ -225,7 +225,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | known 58 | open | [honest-weights](../honest-weights.md), [learning-attempts](../learning-attempts.md) |
 | known 59 | fixed in part | [late-audits](../late-audits.md), [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
 | known 60 | fixed in part | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
-| known 61 | open | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
+| known 61 | fixed | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
 | known 62 | fixed in part | [late-audits](../late-audits.md), [large-budgets](../large-budgets.md) |
 | known 63 | open | [site-cannot-recompute-revision](site-cannot-recompute-revision.md) |
 | known 64 | open | [checking-node-gil](../checking-node-gil.md) |

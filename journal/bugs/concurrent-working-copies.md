@@ -9,9 +9,18 @@
 **A fix that failed.** In [a patch](../../experiments/displaced_uploads.patch), a piece that does not fit deletes unfinished uploads. No write is then degraded, and in its test every retry fits. But overlapping uploads
 are still refused, and a displaced site loses bytes that count toward its upload limit, so it was not kept.
 
-**Open.** Two more were rejected on paper:
+**Two more that failed.** [An experiment](../../experiments/upload_admission.py) sends 12 uploads of 1 MiB and 3 s to three real blob stores, for 10 s. A refused site tries the next node. Each cell has three runs.
 
-- Counting a working copy for each site triples the room that a round needs on 3 nodes. That stops pools whose uploads are fast, and so fit today.
-- Admitting only as many unfinished uploads as fit needs an account of the round's remaining shards across the API workers. One stalled site would then keep all others from that node.
+| Design | Disk, MiB | Saved of 12 | Saved of 9, while 3 sites stall |
+|---|---|---|---|
+| Today: the check counts one working copy | 7.2 | 6, 6, 7 | 9, 9, 9 |
+| A node admits only as many uploads as fit | 7.2 | 9, 6, 9 | 0, 0, 0 |
+| The check counts two copies | 8.2 | 8, 10, 10 | 9, 9, 9 |
+| It counts a copy for each of the node's sites | 10.2 | 12, 12, 12 | 9, 9, 9 |
+
+Admission serializes the uploads, so the last ones miss the deadline, and one stalled site for each node stops the round. The larger check saves every upload, but only on disks that are 42% larger, and on 18.2 MiB if all sites can reach only one node.
+On the disks of this bug it opens no round, where today half of the slow sites and all fast ones take part. With a retention, such a pool would stop for good.
+
+**Open.** Bytes that have arrived must be on a disk, in memory or refused, so disks of this size cannot take all uploads at once.
 
 **Test.** `tests/storage/blobs/test_round_capacity.py::test_concurrent_slow_uploads_fit_on_disks_that_just_pass_the_check` is expected to fail.

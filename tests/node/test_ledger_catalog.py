@@ -121,25 +121,11 @@ async def test_nothing_expires_until_every_node_has_published_its_retention(coun
     assert progress.undeleted.expired_round == progress.window.expired_round
 
 
-@pytest.mark.parametrize(
-    "expired_round",
-    [
-        b"6",
-        pytest.param(
-            None,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="replacement-of-earlier-release-reports-loss: 0.3.0 records no expired round",
-            ),
-        ),
-    ],
-)
-async def test_rounds_that_expired_before_a_replacement_with_retention_0_are_not_lost(expired_round):
+async def test_rounds_that_expired_before_a_replacement_with_retention_0_are_not_lost():
     """Three nodes with a retention of 3 have deleted 6 of 9 rounds. Then node 2 was replaced."""
     records = {f"{RETENTION_PREFIX}{index}": value for index, value in enumerate([b"3", b"3", b"0"])}
     metadata = AsyncMock(
-        get=AsyncMock(side_effect={EXPIRED_ROUND_KEY: expired_round}.get),
+        get=AsyncMock(side_effect={EXPIRED_ROUND_KEY: b"6"}.get),
         get_prefix=AsyncMock(side_effect=lambda prefix: dict(records) if prefix == RETENTION_PREFIX else {}),
     )
     blobs = Mock(peers=Mock(node_index=2, node_count=3), options=Mock(archive_url="", retention_round_count=0))

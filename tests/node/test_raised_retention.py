@@ -1,4 +1,4 @@
-"""A retention that is raised in the restart that upgrades a node."""
+"""A retention that is raised in the restart that upgrades a node of 0.3.0."""
 
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -9,15 +9,10 @@ from coframe.node.state.retention import RETENTION_PREFIX
 from coframe.node.workers.maintenance_worker import LedgerCatalog
 from tests.node.test_ledger_catalog import read_no_references
 
-HAS_NO_RECORD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="raised-retention-reports-loss: 0.2.0 does not record its retention"
-)
-
 
 @pytest.mark.parametrize("retention_round_count", [0, 100])
-@pytest.mark.parametrize("release", [pytest.param("0.2.0", marks=HAS_NO_RECORD), "0.3.0"])
-async def test_rounds_that_an_earlier_release_expired_count_as_deleted(release, retention_round_count):
-    records = {f"{RETENTION_PREFIX}0": b"2"} if release == "0.3.0" else {}
+async def test_rounds_that_an_earlier_release_expired_count_as_deleted(retention_round_count):
+    records = {f"{RETENTION_PREFIX}0": b"2"}
     metadata = SimpleNamespace(
         read_change_token=AsyncMock(side_effect=object),
         get=AsyncMock(side_effect=records.get),

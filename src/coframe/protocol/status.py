@@ -43,6 +43,7 @@ class MaintenanceStatus(Message, frozen=True):
     generation: Count | UnsetType = UNSET  # Of the node set that was checked; absent for the first.
     coded_blob_bytes: Count = 0  # The total size of the stored blobs whose pieces depend on the node count.
     coded_piece_bytes: Count = 0  # This node's pieces of them, a part of ``stored_bytes``.
+    legacy_absent_count: Count | UnsetType = UNSET  # Submissions that a retention before 0.4.0 may have deleted.
 
     @property
     def node_generation(self) -> int:

@@ -13,7 +13,7 @@ from tests.storage.blobs.store_cluster import StoreCluster, create_blob, stream_
 class MaintainedCluster:
     def __init__(self, cluster: StoreCluster) -> None:
         self.cluster = cluster
-        self.ended_round_number = 0
+        self.ended_round_number = self.last_legacy_round = 0
         self.blobs_in_use: frozenset[BlobRef] = frozenset()
         self.references: frozenset[BlobRef] = frozenset()
         self.reference_error: str | None = None
@@ -29,6 +29,9 @@ class MaintainedCluster:
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         assert round_number <= self.ended_round_number
         return {blob for blob in self.contents if blob.round_number == round_number}
+
+    async def is_legacy_round(self, round_number: int) -> bool:
+        return round_number <= self.last_legacy_round
 
     async def save_blob(self, size: int, kind: BlobKind = BlobKind.SUBMISSION, node: int = 0) -> BlobRef:
         """Store a blob that the open round's report will name."""

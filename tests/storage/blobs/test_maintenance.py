@@ -166,3 +166,34 @@ async def test_retention_deletes_only_old_submissions(start_cluster):
     for blob, data in pool.contents.items():
         if data is not None:
             pool.cluster.check_invariant(blob, data)
+
+
+@pytest.mark.parametrize(
+    ("deleted_rounds", "deleting_nodes", "last_legacy_round", "expected"),
+    [
+        ((1, 2), (0, 1, 2), 3, (0, 2)),
+        ((1, 2), (0, 1), 3, (2, 0)),  # Two disks are lost.
+        ((2,), (0, 1, 2), 3, (1, 0)),  # No retention spares an older round.
+        ((1, 2), (0, 1, 2), 1, (1, 1)),
+        ((1, 2), (0, 1, 2), 0, (2, 0)),
+    ],
+)
+async def test_only_what_an_unrecorded_retention_explains_is_not_lost(
+    start_cluster, deleted_rounds, deleting_nodes, last_legacy_round, expected
+):
+    """``expected`` has the counts of lost and of absent blobs."""
+    pool = MaintainedCluster(cluster := await start_cluster(3))
+    pool.last_legacy_round = last_legacy_round
+    for _ in range(3):
+        await pool.save_blob(SIZE)
+        await pool.end_round()
+    for node in range(3):
+        directory = cluster.stores[node].directory
+        for round_number in deleted_rounds if node in deleting_nodes else ():
+            for piece in directory.list_pieces(round_number):
+                directory.delete_piece(piece)
+        await cluster.stop_node(node)
+        await cluster.start_node(node)
+    for _ in range(4):
+        statuses = await pool.run_passes()
+    assert {(status.lost_count, status.legacy_absent_count or 0) for status in statuses} == {expected}

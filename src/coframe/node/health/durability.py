@@ -70,6 +70,11 @@ def assess_durability(
         sentences = ["Some blobs cannot be read until a node returns with its disk."]
     elif may_lack_records:
         sentences = ["The nodes' checks have counted no lost blob."]
+    elif absent_count := max((check.legacy_absent_count or 0 for check in checks), default=0):
+        sentences = [
+            f"No loss is known. The oldest rounds lack all of their {absent_count} submitted blobs, as after a "
+            "retention of a release before 0.4.0, and cannot be replayed."
+        ]
     else:
         sentences = ["No loss is known." if is_unknown or error else "Nothing is lost."]
     margin = 0 if is_unknown else max(0, tolerated_count)

@@ -43,6 +43,7 @@ from coframe.storage.blobs.archive import MARKER_PREFIX
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
 from coframe.storage.metadata import MetadataStore
 
+LAST_LEGACY_VERSION = 3  # The format of 0.3.0, the last release that recorded no expired round.
 PROGRESS_LIFETIME_S = 10.0  # A result may lack what a failed read or write would have added.
 
 
@@ -204,6 +205,9 @@ class LedgerCatalog:
                 if (report.record.pool, report.record.round_number) == (pool_id, round_number):
                     blobs.update(report.list_submitted_blobs())
         return blobs
+
+    async def is_legacy_round(self, round_number: int) -> bool:
+        return (await self._ledger.get_result(round_number)).version <= LAST_LEGACY_VERSION
 
     async def list_sealed_blobs(self, round_number: int) -> set[BlobRef] | None:
         async def is_closed() -> bool:

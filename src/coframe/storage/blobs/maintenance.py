@@ -88,6 +88,9 @@ class Catalog(Protocol):
     async def list_lost_submissions(self, round_number: int, reports: set[BlobRef]) -> set[BlobRef]:
         """Return what this pool's reports among ``reports`` name, if a restore has lost the round."""
 
+    async def is_legacy_round(self, round_number: int) -> bool:
+        """Return whether a release that recorded no expired round may have deleted the ended round's submissions."""
+
 
 class ArchiveIdentity(Protocol):
     """Whether this node's archive is the pool's. Its methods raise ``RefusalError`` if they cannot tell."""
@@ -144,6 +147,8 @@ class Maintenance:
         self._collection_time = 0.0
         self._report_eviction_time = time.monotonic() + REPORT_EVICTION_DELAY_S
         self._has_incomplete_listing = False
+        self._legacy_absent_counts: dict[int, int] = {}  # By round. See ``_select_legacy_absences``.
+        self._oldest_submission_round = math.inf  # Among the checked rounds: some node has a piece of a submission.
         self._unevicted_rounds: set[int] = set()  # They were due for eviction while ``may_evict`` was false.
         self._pinned_rounds: set[int] = set()  # Their latest check has kept reference deltas from eviction.
         self._purged_rounds: set[int] = set()  # Expired rounds whose objects this process has deleted from the archive.
@@ -265,6 +270,7 @@ class Maintenance:
             last_error=next((check.error for check in checks if check.error), archive_conflict),
             tolerated_loss_count=self._checks.count_tolerated_losses(),
             generation=generation or UNSET,
+            legacy_absent_count=sum(self._legacy_absent_counts.values()) or UNSET,
             coded_blob_bytes=sum(blob_bytes for blob_bytes, _ in self._coded_bytes.values()),
             coded_piece_bytes=sum(piece_bytes for _, piece_bytes in self._coded_bytes.values()),
         )
@@ -613,6 +619,7 @@ class Maintenance:
         if progress.window.expired_round < round_number <= current.window.expired_round:
             self._checks.schedule_routine_check(round_number)
         kept_blobs = ended.select_kept_blobs(current, archived_blobs, inventory)
+        kept_blobs -= await self._select_legacy_absences(ended, kept_blobs, inventory)
         await self._exclude_corrupt_blobs(round_number, kept_blobs, inventory, archived_blobs)
         await self._restore_evicted_blobs((archived_blobs | replaceable_blobs) & blobs_in_use, inventory, check)
         pinned_blobs = await self._pin_references(ended, archived_blobs, inventory, check)
@@ -652,6 +659,28 @@ class Maintenance:
             await self._repairer.recode_blobs(degraded_blobs, inventory, check)
         if failure is not None:
             raise failure
+
+    async def _select_legacy_absences(
+        self, ended: EndedRound, kept_blobs: set[BlobRef], inventory: Inventory
+    ) -> set[BlobRef]:
+        """Return the submissions that a retention before release 0.4.0 may have deleted, and count them separately.
+
+        A retention leaves no piece of its rounds or of earlier ones, whereas lost disks leave those of the other nodes.
+        """
+        round_number, counts, blobs = ended.round_number, self._legacy_absent_counts, ended.submissions & kept_blobs
+        if any(inventory.holdings.get(blob) for blob in blobs):
+            self._oldest_submission_round = min(self._oldest_submission_round, round_number)
+            for number in [number for number in counts if number > round_number]:
+                self._checks.schedule_check(number)
+            blobs = set()
+        # An archive's loss also leaves no piece. A piece on an absent node may remain, unless a check has seen all.
+        is_known = self._archiver is None and (inventory.is_final or round_number in counts)
+        is_legacy = blobs and is_known and await self._catalog.is_legacy_round(round_number)
+        if is_legacy and round_number < self._oldest_submission_round:
+            counts[round_number] = len(blobs)
+            return blobs
+        counts.pop(round_number, None)
+        return set()
 
     async def _pin_references(
         self, ended: EndedRound, archived_blobs: set[BlobRef], inventory: Inventory, check: RoundCheck
