@@ -4,9 +4,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Possible losses and wrong answers
 
-- A [competing chain](key-sets-in-a-recovery.md) with a later root is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
 - The offline copy of `pool/` that the manual asks for has a log. If 0.5.0 wrote it, it counts as an [original](enrollment-missing-from-log.md), also as the source of a restore.
-- A recovering production pool with an uncertified node adopts a trial restore's chain from a shared root key file.
 - A restore counts its own administrator's acknowledgment even if no earlier one has stored that [enrollment](recovered-enrollment-counts-as-stored.md). A fork would need a pool without witnesses, and then disks from before that enrollment.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
 - A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
@@ -33,7 +31,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - After `pool revert` to a much older revision, the sites object until they regain their lowest error.
 - After a rejoin in the same directory with a stopped daemon, the status asks for the daemon with the replaced key, which the join has deleted.
 - 10-bit gray LeRobot video is refused with no override.
-- A join that is interrupted after it has stored the log may be unable to answer a recovery.
 - After one wrong refusal, each retry of an answer starts at offset 0. On a full disk, the copy after a growth leaves a partial `best-weights.bin`.
 - While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
 - An S3 object that is uploaded again and again counts as the store's outage, and stalls the buffer's refill. `pool upgrade` names no auditor of 0.5.0, whose `--follow` then stops cosigning. Both seen.

@@ -323,3 +323,5 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [promise-outlives-its-era](promise-outlives-its-era.md) |
 | A lead, or a find in or during a fix | fixed | [unstored-appointment-outranks-final-log](unstored-appointment-outranks-final-log.md) |
 | A lead, or a find in or during a fix | fixed | [recovered-enrollment-counts-as-stored](recovered-enrollment-counts-as-stored.md) |
+| A lead, or a find in or during a fix | fixed | [later-root-and-trial-key-set](later-root-and-trial-key-set.md) |
+| A lead, or a find in or during a fix | fixed | [interrupted-join-blocks-recovery](interrupted-join-blocks-recovery.md) |

@@ -9,9 +9,9 @@
 | A restore admitted the logs of a stolen key that a rotation had revoked. | The log of an outdated `admin/` lacked that rotation, which so looked interrupted. | Only [the original directory](enrollment-missing-from-log.md) can say that. |
 | `reconcile` after a restart gave production a trial restore's key set from a shared root key file. | Any later chain could have been one that old disks lack. | The file's chain is ignored if it certifies keys that no node has, while all nodes have theirs. The members send a chain that old disks lack. |
 
-**Cost.** None measured. Adopting a competing chain had left the nodes without certificates, so it needed the root key too.
+[Four further cases](later-root-and-trial-key-set.md) were fixed afterward.
 
-**What remains.** A competing chain with a later *root* cannot be merged, so a recovery that has adopted a log still takes it. Production still takes a trial's key set while one of its nodes waits for a certificate. Both are [leads](0.5.0-leads.md).
+**Cost.** None measured. Adopting a competing chain had left the nodes without certificates, so it needed the root key too.
 
 **Test.** In `tests/administration/test_outdated_root_key.py`: `test_key_set_that_a_member_sends_during_a_rollback_replaces_no_data_key`, `test_merge_keeps_the_threshold_of_the_chain_with_more_regions`,
 `test_restore_accepts_no_log_of_a_key_whose_revocation_only_a_copy_lacks` and `test_restarted_pool_ignores_the_key_set_of_a_trial_restore`.

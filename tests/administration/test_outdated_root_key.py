@@ -3,12 +3,13 @@
 import asyncio
 import shutil
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from coframe.admin.key_changes import fetch_key_status, rotate_data_key
+from coframe.admin.key_changes import fetch_key_status, request_node_keys, rotate_data_key
 from coframe.admin.pki import create_successor
 from coframe.admin.pool_directory import load_authorities
 from coframe.admin.root_key import RootKeyFile
@@ -25,9 +26,10 @@ from coframe.protocol.key_changes import (
     merge_chains,
 )
 from coframe.protocol.sealing import PrivateKeys
-from coframe.protocol.trust import PoolOrigin
+from coframe.protocol.trust import TRUST_PATH, PoolOrigin
 from tests.administration.test_key_rotation import KeyPool, list_node_keys
 from tests.support.commands import invoke_command
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -182,8 +184,9 @@ async def test_key_set_that_a_member_sends_after_the_restore_replaces_no_data_ke
     assert (await pool.run_round(2))[0].revision == 2
 
 
-async def test_key_set_that_a_member_sends_during_a_rollback_replaces_no_data_key(pool, tmp_path):
-    late_credentials = await restore_without_rotations(pool, tmp_path, *["rotate-data-key"] * 2)
+@pytest.mark.parametrize("commands", [["rotate-data-key"] * 2, ["rotate-root-key"]], ids=["key_set", "root"])
+async def test_key_set_that_a_member_sends_during_a_rollback_replaces_no_data_key(pool, tmp_path, commands):
+    late_credentials = await restore_without_rotations(pool, tmp_path, *commands)
     await pool.sites.pop("a").__aexit__(None, None, None)
     await pool.cluster.stop()
     data_directory = pool.directory / "node-0/data"
@@ -200,8 +203,31 @@ async def test_key_set_that_a_member_sends_during_a_rollback_replaces_no_data_ke
         await pool.run_command("reconcile", "--wait-s", 1)  # The nodes adopt the administrator's log.
     await send_refused_chain(pool, late_credentials)
     await pool.open_site("a")
-    await pool.run_command("reconcile", "--root-key", tmp_path / "late/root-key.json")  # It has the refused chain.
+    options = ["--root-key", tmp_path / "late/root-key.json"] * ("rotate-data-key" in commands)  # With that chain.
+    await pool.run_command("reconcile", *options)
     assert (await pool.run_round(2))[0].revision == 2
+
+
+async def test_pool_without_witnesses_reads_its_log_after_it_has_adopted_a_later_root(tmp_path):
+    async with KeyPool(tmp_path / "pool", 1, quorum=1, starts_witness=False) as pool:
+        await pool.start_nodes()
+        await pool.run_command("backup", tmp_path / "backup")
+        shutil.copytree(pool.directory, tmp_path / "offline", ignore=shutil.ignore_patterns("data", "*.sock:0"))
+        await pool.run_command("rotate-root-key")
+        late_credentials, root_key_path = load_credentials(pool.admin_directory), pool.root_key_path
+        await restore_offline_copy(pool, tmp_path)
+        for command in ("reconcile", "rotate-data-key", "rotate-data-key"):  # More data keys than the later root has.
+            await pool.run_command(command)
+        async with PoolClient(late_credentials) as late_client:
+            await late_client.request("PUT", TRUST_PATH, object, late_client.trust_root.chain)
+        await pool.run_command("reconcile", "--root-key", root_key_path)
+        await pool.run_command("backup", tmp_path / "later-backup")
+        await pool.cluster.stop()
+        arguments = tmp_path / "later-backup", pool.directory, "-o", tmp_path / "second", "--root-key", root_key_path
+        await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
+        pool.directory, pool.admin_directory = tmp_path / "second", tmp_path / "second/admin"
+        await pool.start_nodes()
+        await pool.run_command("reconcile", "--root-key", root_key_path)  # These nodes have only the log.
 
 
 async def test_restarted_pool_ignores_the_key_set_of_a_trial_restore(pool):
@@ -214,6 +240,46 @@ async def test_restarted_pool_ignores_the_key_set_of_a_trial_restore(pool):
     with pytest.raises(CoframeError, match="read-only"):
         await pool.run_command("reconcile", "--wait-s", 1)
     assert (await fetch_key_status(pool.administrator)).chain.key_set.message.list_known_keys() == set(node_keys)
+
+
+@pytest.mark.parametrize("pool", [3], indirect=True)
+async def test_recovering_pool_with_an_uncertified_node_ignores_the_key_set_of_a_trial_restore(pool):
+    await pool.run_round(1)
+    await pool.run_command("revoke-node-key", "--node", 2)
+    expected = (await fetch_key_status(pool.administrator)).chain
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    await pool.cluster.stop()
+    sign_trial_key_sets(pool.root_key_path, 1)
+    trial_key = RootKeyFile(pool.root_key_path).record.chain.key_set.message.get_node_keys(0).signing_key
+    await pool.start_nodes()
+    await request_node_keys(pool.administrator, [2])
+    await wait_until(partial(has_key_offer, pool))
+    with pytest.raises(CoframeError, match="read-only"):
+        await pool.run_command("reconcile", "--wait-s", 1)
+    assert (await fetch_key_status(pool.administrator)).chain == expected
+    await pool.open_site("a")
+    await pool.run_command("reconcile")
+    status = await fetch_key_status(pool.administrator)
+    assert not status.list_uncertified_nodes() and trial_key not in status.chain.key_set.message.list_known_keys()
+
+
+async def has_key_offer(pool: KeyPool) -> bool:
+    return bool((await fetch_key_status(pool.administrator)).offers)
+
+
+async def test_restarted_pool_ignores_the_root_of_a_trial_restore(pool):
+    await pool.run_round(1)
+    expected = (await fetch_key_status(pool.administrator)).chain
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    await pool.cluster.stop()
+    sign_trial_key_sets(pool.root_key_path, 1)
+    file, next_keys = RootKeyFile(pool.root_key_path), PrivateKeys.generate()
+    chain = build_next_chain(file.record.chain, file.get_first_keys(), KeySetChange(), next_keys)
+    file.save_record(replace(file.record, seeds=(next_keys.seed,), chain=chain))
+    await pool.start_nodes()
+    with pytest.raises(CoframeError, match="read-only"):
+        await pool.run_command("reconcile", "--wait-s", 1)
+    assert (await fetch_key_status(pool.administrator)).chain == expected
 
 
 def test_merge_keeps_the_threshold_of_the_chain_with_more_regions():

@@ -128,6 +128,12 @@ class RootSession:
         self.status, self.chain = status, chain
         self.root_keys = file.find_keys(chain)
 
+    @property
+    def may_lack_key_set(self) -> bool:
+        """Whether the root key's file has a later key set, which a member may still send to the recovering pool."""
+        stored = self._file.record.chain
+        return self.status.is_recovering and stored is not None and stored.trust_version > self.chain.trust_version
+
     def read_cutoffs(self) -> tuple[dict[str, int], dict[str, int]]:
         """Return the ``certificate_cutoffs`` and the ``removal_cutoffs`` from which the next key set starts."""
         stored = self.root_keys.unseal_secrets(self.chain.key_set.message.sealed_secrets)
@@ -248,12 +254,12 @@ class RootSession:
 def _is_chain_of_other_nodes(chain: TrustChain, status: KeyStatus) -> bool:
     """Return whether ``chain`` certifies a key that no node has, as that of a trial restore does.
 
-    If a recovering pool's disks are only older than ``chain``, the members send it. So it is needed only for a later
-    root, or before new keys are certified.
+    If a recovering pool's disks are only older than ``chain``, the members send it. So it is needed only if the pool
+    may be unable to resume without new certificates.
     """
     if status.chain is None:
         return False
-    if status.is_recovering and (chain.root != status.chain.root or status.list_uncertified_nodes()):
+    if status.is_recovering and 2 * len(status.list_uncertified_nodes()) >= status.node_count:
         return False
     known_keys = {node.keys for node in status.chain.key_set.message.nodes} | {
         offer.keys for offer in status.pending_offers

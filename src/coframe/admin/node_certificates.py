@@ -82,6 +82,8 @@ async def update_node_certificates(
     if _plan_change(status, regions or {}) is None and not is_needed:
         return
     async with open_root_session(client, root_key_path) as session:
+        if session.may_lack_key_set:  # The certified nodes resume the pool, and the caller then repeats this.
+            return
         certificate_cutoffs, removal_cutoffs = session.read_cutoffs()
         kept_count = min(min_node_count or 0, session.status.node_count)
         remaining = {index: cutoff for index, cutoff in removal_cutoffs.items() if int(index) >= kept_count}

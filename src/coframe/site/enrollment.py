@@ -1,7 +1,7 @@
 """Joining a pool and replacing a member's key. A new key is durable before the pool hears of it."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 
 from msgspec import UNSET
@@ -47,6 +47,16 @@ def _read_stored_log(directory: Path, role: Role) -> WitnessLog | None:
     return LogFile(directory, role, role is Role.SITE and read_state(directory).has_had_log).read_log()
 
 
+async def _answer_recovery(client: PoolClient, directory: Path, role: Role, current: Credentials | None) -> None:
+    """Promise with the key of an interrupted join, which the pool may have enrolled, and which no daemon uses yet."""
+    if current and any(item.key.seed == current.key.seed for item in list_previous_credentials(current)):
+        return  # The key is that of a rotation, so the daemon answers, and has the weights to supply.
+    if role is Role.ADMINISTRATOR and current is None:
+        write_claim(directory, client.credentials.identity.pool_id)
+    with suppress(CoframeError):  # The join reports what keeps it from the pool.
+        await store_log(client, directory, role)
+
+
 async def join_pool(
     directory: Path,
     invitation: Invitation,
@@ -72,6 +82,8 @@ async def join_pool(
                 if credentials.identity.root_fingerprint is UNSET:  # The invitation precedes `pool upgrade`.
                     await client.update_trust_root()  # An unconfirmed root must leave the invitation unused.
                 log = _read_stored_log(directory, invitation.role)
+                if is_repeated and credentials is not current and log is not None and not log.is_abstaining:
+                    await _answer_recovery(client, directory, invitation.role, current)
                 member = await client.join_pool(invitation.token, bool(invitation.is_key_seed), log)
                 if check_pool is not None:
                     await check_pool(client)
@@ -80,7 +92,8 @@ async def join_pool(
                 await store_log(client, directory, member.role)
             return member
 
-        has_earlier_key = current is not None and (directory / NEXT_CREDENTIALS_FILE_NAME).exists()
+        is_repeated = (directory / NEXT_CREDENTIALS_FILE_NAME).exists()
+        has_earlier_key = current is not None and is_repeated
         try:
             member = await redeem_invitation(_prepare_next_credentials(directory, invitation.identity, invitation.name))
         except RefusalError as error:

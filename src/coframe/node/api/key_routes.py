@@ -9,8 +9,9 @@ from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STAT
 from coframe.node.api.context import ApiContext
 from coframe.node.api.log_routes import may_lack_log
 from coframe.node.http_buffers import build_reply
-from coframe.node.keys.member_chains import LATE_CHAIN_NOTICE, has_confirmed_log
+from coframe.node.keys.member_chains import LATE_CHAIN_NOTICE, would_lose_log
 from coframe.node.recovery.entry_content import attribute_entries
+from coframe.node.recovery.start import begin_recovery
 from coframe.node.state.change_records import CHANGE_PREFIX, decode_changes
 from coframe.node.state.ledger import LOGGED_TRUST_VERSION_KEY
 from coframe.node.state.node_set import fetch_node_set
@@ -40,7 +41,8 @@ async def put_chain(call: Call, member: Member | None) -> None:
     # merge it, unless it has a later root.
     own_chain = runtime.keys.trust_root.chain
     has_same_root = own_chain is not None and chain.root == own_chain.root
-    if member_chains.is_competing(chain) and (has_same_root or has_confirmed_log(await log.refresh())):
+    is_competing = member_chains.is_competing(chain)
+    if is_competing and (has_same_root or would_lose_log(await log.refresh(), chain)):
         await member_chains.record_chain(chain, call.public_key)
         raise RefusalError(Reason.CONFLICT, LATE_CHAIN_NOTICE)
     try:
@@ -48,6 +50,8 @@ async def put_chain(call: Call, member: Member | None) -> None:
     except UnconfirmedRootError as error:
         message = "only an administrator can give the pool its first chain, with `coframe pool upgrade` or `reconcile`"
         raise RefusalError(Reason.CONFLICT, message) from error
+    if is_competing:  # Its first entry replaces those that are now unreadable.
+        await begin_recovery(runtime.metadata)
     if may_lack_log(log.state):
         await member_chains.record_chain(chain, call.public_key)
     if runtime.keys.trust_root.chain != chain:

@@ -25,10 +25,15 @@ LATE_CHAIN_NOTICE = (
 )
 
 
-def has_confirmed_log(state: LogState) -> bool:
-    """Return whether the nodes wrote their log's newest entry, and sites or a discontinuity have confirmed the log."""
-    tail = state.tail
-    return tail.epoch is not None and not tail.is_adopted and (tail.epoch.era > 0 or bool(tail.discontinuities))
+def would_lose_log(state: LogState, competing: TrustChain) -> bool:
+    """Return whether ``competing`` lacks the data key of a log that the nodes cannot replace.
+
+    They can replace only one that they wrote, and that neither sites nor a discontinuity have confirmed.
+    """
+    if (tail := state.tail).is_adopted:
+        known_keys = {competing.pool_id, *competing.key_set.message.list_known_keys()}  # The ID may be a shared key.
+        return not known_keys.issuperset(tail.head_signers or ())
+    return tail.epoch is not None and (tail.epoch.era > 0 or bool(tail.discontinuities))
 
 
 class MemberChains:

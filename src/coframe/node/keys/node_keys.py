@@ -26,7 +26,9 @@ class NodeKeys:
         if certified is None or trust_root.chain is None:
             return None
         secrets = certified.unseal_secrets(trust_root.chain.key_set.message.sealed_secrets)
-        self._data_keys |= {key.version: key for key in secrets.list_data_keys()}
+        newest_version = trust_root.chain.key_set.message.data_key_version  # A competing chain's can be lower.
+        kept_keys = {version: key for version, key in self._data_keys.items() if version <= newest_version}
+        self._data_keys = kept_keys | {key.version: key for key in secrets.list_data_keys()}
         self.root_request_signatures = secrets.root_request_signatures or ()
         key_sets = secrets.region_keys or ((),)
         self.region_keys = tuple(key.public_key for key in key_sets[-1])

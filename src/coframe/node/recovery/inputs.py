@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from functools import reduce
 
 from msgspec import UNSET, UnsetType
@@ -28,8 +28,9 @@ from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.members import Member, MemberName
-from coframe.protocol.pool_log import LogEntry, LogSegment
+from coframe.protocol.pool_log import LogSegment
 from coframe.protocol.rounds import Revision, RoundResult
+from coframe.protocol.signatures import get_signatures
 from coframe.storage.metadata import MetadataStore
 
 HEADER_PREFIX = RECOVERY_PREFIX + "headers/"  # By hash.
@@ -115,18 +116,19 @@ def split_records(records: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
         yield batch
 
 
-def build_entry_records(entries: Sequence[LogEntry]) -> tuple[LogTail, dict[str, bytes]]:
+def build_entry_records(segment: LogSegment) -> tuple[LogTail, dict[str, bytes]]:
     """Return the tail of a log that has a snapshot, and the records of its entries from the newest snapshot on."""
+    entries, signers = segment.entries, tuple(sorted(filter(None, get_signatures(segment.head))))
     kept = entries[max(offset for offset, entry in enumerate(entries) if entry.is_snapshot) :]
     records = {format_entry_key(entry.index, hash_message(entry)): encode_message(entry) for entry in kept}
-    return replace(reduce(LogTail.extend, kept, LogTail()), is_adopted=True), records
+    return replace(reduce(LogTail.extend, kept, LogTail()), is_adopted=True, head_signers=signers), records
 
 
 async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegment) -> None:
     """Make the verified ``segment`` the pool's log, if it is later. A serving pool then enters a recovery."""
     head = segment.head.message
     while (state := await log.refresh()).tail.is_behind(head.position):
-        tail, records = await asyncio.to_thread(build_entry_records, segment.entries)
+        tail, records = await asyncio.to_thread(build_entry_records, segment)
         for batch in split_records(records):  # No reader reaches them before the tail does.
             await metadata.transact({}, batch)
         final_index = max(head.final_index, state.final_index if state.tail.epoch == head.epoch else 0)

@@ -28,11 +28,12 @@ class LogTail(Message, frozen=True):
     snapshot_size: Count = 0
     later_size: Count = 0  # Of the entries after the snapshot.
     is_adopted: bool = False  # The stored records may not be those of this log. An append resets it.
+    head_signers: tuple[Digest, ...] | UnsetType = UNSET  # The keys that signed the head, while ``is_adopted``.
 
     def extend(self, entry: LogEntry) -> "LogTail":
         size = len(entry.ciphertext)
         tail = replace(self, epoch=entry.epoch, index=entry.index, entry_hash=hash_message(entry))
-        tail = replace(tail, discontinuities=entry.discontinuities, is_adopted=False)
+        tail = replace(tail, discontinuities=entry.discontinuities, is_adopted=False, head_signers=UNSET)
         if entry.is_snapshot:
             return replace(tail, snapshot_index=entry.index, snapshot_size=size, later_size=0)
         return replace(tail, later_size=self.later_size + size)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
 from coframe.node.recovery.chain_plan import ChainChanges, ChainPlanner, find_head_after
-from coframe.node.recovery.entry_content import EventKind, compute_round_block_size, decrypt_content
+from coframe.node.recovery.entry_content import EntryContent, EventKind, compute_round_block_size, decrypt_content
 from coframe.node.recovery.finality import list_candidates
 from coframe.node.recovery.inputs import (
     BACKUP_RETENTION_KEY,
@@ -51,8 +51,10 @@ from coframe.node.state.records import Records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
+from coframe.protocol.errors import IntegrityError, UnavailableError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_log import LogEntry
 from coframe.protocol.witnesses import WitnessChange, WitnessSet, choose_witnesses
 from coframe.storage.blobs.presence import has_blob
 from coframe.storage.clock import get_unix_time_ms
@@ -148,15 +150,26 @@ class Recovery:
         self._counter: tuple[int, PromiseCounter] | None = None  # With the log state's sequence.
 
     async def _replay_log(self, state: LogState) -> _ReplayedLog:
-        replayed = _ReplayedLog({}, [], set())
         try:
-            entries = await self._log.read_entries(state.tail)
+            return self._replay_entries(await self._log.read_entries(state.tail), state)
         except LostEntryError:
             if state.tail.is_adopted:
                 raise
             return _ReplayedLog({}, [await self._ledger.get_state()], set())
+
+    def _decrypt_entry(self, entry: LogEntry) -> EntryContent:
+        """Raise ``LostEntryError`` if the key set lacks the entry's key, as one with a member's later root can."""
+        keys = self._runtime.keys
+        try:
+            return decrypt_content(keys.get_data_key(entry.key_version), entry.ciphertext)
+        except (IntegrityError, UnavailableError) as error:
+            keys.require_certified_key()
+            raise LostEntryError(f"log entry {entry.index} is unreadable: {error}") from error
+
+    def _replay_entries(self, entries: Sequence[LogEntry], state: LogState) -> _ReplayedLog:
+        replayed = _ReplayedLog({}, [], set())
         for entry in entries:
-            content = decrypt_content(self._runtime.keys.get_data_key(entry.key_version), entry.ciphertext)
+            content = self._decrypt_entry(entry)
             replayed.records.update((key, value.encode()) for key, value in content.records.items())
             if ledger.STATE_KEY in content.records:
                 replayed.round_states.append(decode_message(replayed.records[ledger.STATE_KEY], RoundState))

@@ -37,7 +37,7 @@ def build_restore_records(
     if log is None:
         epoch, tail, final_index, records = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0, dict[str, bytes]()
     else:
-        head, (tail, records) = log.head.message, build_entry_records(log.entries)
+        head, (tail, records) = log.head.message, build_entry_records(log)
         epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
     records[HELD_NODE_REQUEST_KEY] = b""  # The restore has chosen the nodes.
     state = LogState(0, AdoptingLog(epoch), tail, final_index, head_revision)
