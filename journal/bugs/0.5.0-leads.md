@@ -4,7 +4,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Possible losses and wrong answers
 
-- The offline copy of `pool/` that the manual asks for has a log. If 0.5.0 wrote it, it counts as an [original](enrollment-missing-from-log.md), also as the source of a restore.
 - A restore counts its own administrator's acknowledgment even if no earlier one has stored that [enrollment](recovered-enrollment-counts-as-stored.md). A fork would need a pool without witnesses, and then disks from before that enrollment.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
 - A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.

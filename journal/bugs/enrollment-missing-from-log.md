@@ -38,7 +38,26 @@ Earlier disks know only the first one, whose log has neither. The simulator fork
 
 **Cost.** A directory that was moved to another disk, restored from a backup, or changed by `chown -R` needs `--no-other-copies` once: before the first sites, after a discontinuity or a restore, or after an outage of over an hour. Each command reads two more small files.
 
-**Limits.** A disk image of the administrator's machine is the original rolled back, and so a faulty witness. Each writable copy that 0.5.0 has used becomes an original, since nothing tells them apart; the upgrade says to keep one. Both stay open, with the expected failure `test_administrator_that_is_rolled_back_with_the_nodes_starts_no_second_chain`.
+## Directories of earlier releases
+
+At first each writable directory that 0.5.0 had used became an original, and the upgrade only said to keep one. But the manual asks for an offline copy of `pool/`, which has a log. On a real node, that copy resumed older disks, and was the source of a restore that needed no answer.
+The nodes of such a rollback hold what they hold right after the upgrade, so only the operator can tell. These were reasoned:
+
+| Option | Why it lost or won |
+|---|---|
+| Compare the log file's `st_ctime` with its `st_mtime` | That shows `cp -a`, but not `cp -r`. |
+| The first directory that meets a serving pool | The copy can meet it too, and a restore or an expired contact has no serving pool. |
+| **It is a copy until `reconcile --no-other-copies`** | Built. A restore's output is also a copy unless its source has a claim, whichever release wrote it. |
+
+**Cost.** One option in one command for each administrator, in the upgrade from 0.5.0. A pool whose witnesses answer within the hour does not wait for it.
+
+## What stays open
+
+- **A disk image** of the administrator's machine restores the stamp too. It is the original, rolled back. With the nodes rolled back as well, every machine that the recovery can name holds what it held when resuming was right, so it has nobody to wait for.
+  It could only refuse every restart before the first sites and after a long outage, and the root key that ended the wait would have no more evidence. No fix is possible. The expected failure is `test_administrator_that_is_rolled_back_with_the_nodes_starts_no_second_chain`.
+- **A wrong `--no-other-copies`** leads to the same state.
+- **A copy from before 0.5.0** becomes an original with its first command. Refusing would close this, and was not attempted: a restart during that upgrade awaits the administrator, so its repeated `pool upgrade` would stop.
+  A fork needs disks without witnesses, and that none of their sites has stored a later entry, although the upgrade waits for all of them.
 
 **Test.** `tests/administration/test_copied_directory.py`, on real nodes, has the copies, since the simulator has no directories. In `tests/deterministic/recovery/test_scripted_outages.py`: `test_enrollment_that_no_administrator_has_stored_starts_no_second_chain`,
 `test_site_is_awaited_once_a_later_command_has_stored_its_enrollment` and `test_administrator_whom_no_earlier_one_has_stored_starts_no_second_chain`.

@@ -8,6 +8,7 @@ import pytest
 
 from coframe.admin.backup import write_backup
 from coframe.admin.reconciliation import fetch_recovery_status
+from coframe.client.credentials import load_credentials
 from coframe.client.log_file import LogFile
 from coframe.client.original_directory import CLAIM_FILE_NAME, is_original, resolve_original
 from coframe.client.witness import create_witness
@@ -17,6 +18,7 @@ from coframe.protocol.pool_log import WitnessLog
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
 from tests.administration.test_key_rotation import KeyPool
+from tests.release.stored_pool import extract_archive
 from tests.support.commands import invoke_command
 from tests.support.pool import PoolFixture
 from tests.support.waiting import wait_until
@@ -37,7 +39,10 @@ async def start_first_site(pool, tmp_path) -> None:
     await pool.open_site("a")
 
 
-async def test_outdated_copy_resumes_no_older_disks(pool, tmp_path):
+@pytest.mark.parametrize("is_of_0_5_0", [False, True])
+async def test_outdated_copy_resumes_no_older_disks(pool, tmp_path, is_of_0_5_0):
+    if is_of_0_5_0:  # It has a log, and no claim.
+        (tmp_path / "copy" / CLAIM_FILE_NAME).unlink()
     original, data_directory = pool.admin_directory, pool.directory / "node-0/data"
     await pool.cluster.stop()
     shutil.copytree(data_directory, tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.sock*"))
@@ -87,10 +92,13 @@ async def test_enrollment_that_the_original_lacks_makes_no_revision_final(pool, 
     assert taking_part.result().revision == 1
 
 
-async def test_restore_from_a_copy_waits_until_the_operator_has_chosen_it(pool, tmp_path):
+@pytest.mark.parametrize("is_of_0_5_0", [False, True])
+async def test_restore_from_a_copy_waits_until_the_operator_has_chosen_it(pool, tmp_path, is_of_0_5_0):
     await write_backup(pool.administrator, tmp_path / "backup")
     await pool.cluster.stop()
     shutil.copytree(pool.directory, tmp_path / "offline", ignore=shutil.ignore_patterns("data", "*.sock*"))
+    if is_of_0_5_0:
+        (tmp_path / "offline/admin" / CLAIM_FILE_NAME).unlink()
     arguments = tmp_path / "backup", tmp_path / "offline", "--output-directory", tmp_path / "restored"
     await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
     async with PoolFixture(tmp_path / "restored", 1, starts_witness=False) as restored:
@@ -133,12 +141,15 @@ async def test_copy_of_a_second_administrator_names_the_remedy(pool, tmp_path):
     await pool.run_command("reconcile", "--no-other-copies")
 
 
-def test_only_the_used_directory_of_an_earlier_release_becomes_the_original(tmp_path):
+def test_renamed_original_stays_one(tmp_path):
     identity = PoolFixture(tmp_path / "pool", 1).credentials.identity
-    used, unused = tmp_path / "pool/admin", tmp_path / "unused"
-    (used / CLAIM_FILE_NAME).unlink()
-    shutil.copytree(used, unused)
-    LogFile(used, Role.ADMINISTRATOR).update_log(WitnessLog(), lambda log: log)
-    assert (resolve_original(used, identity), resolve_original(unused, identity)) == (True, False)
-    LogFile(unused, Role.ADMINISTRATOR).update_log(WitnessLog(), lambda log: log)
-    assert (is_original(used.rename(tmp_path / "moved"), identity), is_original(unused, identity)) == (True, False)
+    assert is_original((tmp_path / "pool/admin").rename(tmp_path / "moved"), identity)
+
+
+def test_directory_of_a_release_without_a_log_becomes_the_original_only_by_a_command(tmp_path):
+    extract_archive("v4", tmp_path)
+    identity = load_credentials(directory := tmp_path / "pool/admin").identity
+    upgraded = shutil.copytree(directory, tmp_path / "upgraded-by-0.5.0")
+    LogFile(upgraded, Role.ADMINISTRATOR).update_log(WitnessLog(), lambda log: log)
+    assert not is_original(directory, identity)  # As a restore asks.
+    assert (resolve_original(directory, identity), resolve_original(upgraded, identity)) == (True, False)

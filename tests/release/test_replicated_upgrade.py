@@ -222,7 +222,7 @@ async def test_three_nodes_of_0_5_0_continue_through_killed_upgrades_and_a_resto
         client = await stack.enter_async_context(
             PoolClient(load_credentials(admin_path), ClientOptions(ROUND_TIMEOUT_S))
         )
-        await programs.run_program(RELEASE, "pool", "reconcile", "-c", admin_path)
+        await programs.run_program(RELEASE, "pool", "reconcile", "-c", admin_path, "--no-other-copies")
         assert (await run_round(2)).version == 5  # The daemons still run 0.5.0.
 
         for name in SITE_NAMES:

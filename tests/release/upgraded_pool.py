@@ -12,6 +12,7 @@ from msgspec import UNSET
 from coframe.admin.backup import Backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import load_credentials
+from coframe.client.original_directory import CLAIM_FILE_NAME, write_claim
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
 from coframe.protocol.members import Member
@@ -61,8 +62,14 @@ class UpgradedPool:
             AsyncExitStack() as stack,
         ):
             if self.release not in ROOTLESS_RELEASES.values():  # The archive's contact with its site has expired.
+                self.claim_directory(replaces_claim=False)
                 await stack.enter_async_context(Witness(self.administrator))
             yield
+
+    def claim_directory(self, replaces_claim: bool = True) -> None:
+        """Act as `reconcile --no-other-copies` does, without its wait for the site."""
+        pool_id = load_credentials(self.admin_directory).identity.pool_id
+        write_claim(self.admin_directory, pool_id, replaces_claim=replaces_claim)
 
     async def upgrade_site(self) -> None:
         site = SiteClient(self.site_directory, load_credentials(self.site_directory), create_contributor())
@@ -124,8 +131,11 @@ class UpgradedPool:
         """Restore the directory ``backup``, while the site supplies what it holds."""
         arguments = self.directory / "backup", self.directory / "pool", "--output-directory", self.directory / "new"
         options = ["--allow-unsigned"] if Backup(arguments[0]).manifest.signature is UNSET else []
+        has_claim = (self.admin_directory / CLAIM_FILE_NAME).exists()  # Unless only an earlier release has used it.
         await asyncio.to_thread(invoke_command, "pool", "restore", *arguments, *options)
         self.admin_directory = self.directory / "new" / "admin"
+        if not has_claim:
+            self.claim_directory()
         async with self.run_node("new"):
             yield
 

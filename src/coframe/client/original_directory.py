@@ -47,19 +47,17 @@ def write_claim(directory: Path, pool_id: str, is_original: bool = True, replace
 
 
 def is_original(directory: Path, identity: PoolIdentity) -> bool:
-    """Without a claim, a writable directory is the original if a release before 0.6.0 has used it."""
-    try:
+    with suppress(FileNotFoundError, CorruptFileError):
         claim = read_record(directory / CLAIM_FILE_NAME, OriginalClaim)
-    except FileNotFoundError:
-        chain = TrustStore(identity, directory, lambda: None).trust_root.chain
-        has_no_log = identity.root_fingerprint is UNSET or (chain is not None and chain.origin is None)  # Before 0.5.0.
-        was_used = has_no_log or LogFile(directory, Role.ADMINISTRATOR).path.exists()
-        return was_used and os.access(directory, os.W_OK)
-    except CorruptFileError:
-        return False
-    with suppress(FileNotFoundError):
         return claim == OriginalClaim(identity.pool_id, str((directory / STAMP_FILE_NAME).stat().st_ctime_ns))
     return False
+
+
+def _precedes_pool_log(directory: Path, identity: PoolIdentity) -> bool:
+    """Return whether only a release before 0.5.0, whose pools have no log, has used the directory."""
+    chain = TrustStore(identity, directory, lambda: None).trust_root.chain
+    is_earlier = identity.root_fingerprint is UNSET or (chain is not None and chain.origin is None)
+    return is_earlier and not LogFile(directory, Role.ADMINISTRATOR).path.exists()
 
 
 def release_claim(directory: Path, identity: PoolIdentity) -> bool:
@@ -76,9 +74,12 @@ def release_claim(directory: Path, identity: PoolIdentity) -> bool:
 
 
 def resolve_original(directory: Path, identity: PoolIdentity) -> bool:
-    """Return ``is_original``, and store a missing claim. Call it before the log is stored, which changes the result."""
+    """Return ``is_original``, and store a missing claim. Call it before the log is stored, which changes the result.
+
+    Nothing shows whether a directory that 0.5.0 has used is an outdated copy, so only its operator can claim it.
+    """
     if not (directory / CLAIM_FILE_NAME).exists() and os.access(directory, os.W_OK):
-        write_claim(directory, identity.pool_id, is_original(directory, identity), replaces_claim=False)
+        write_claim(directory, identity.pool_id, _precedes_pool_log(directory, identity), replaces_claim=False)
     return is_original(directory, identity)
 
 
@@ -88,8 +89,9 @@ def require_original(directory: Path, identity: PoolIdentity, is_storing: bool) 
         raise CoframeError(f"{directory} is read-only, and the pool waits until an administrator has stored its log")
     if not resolve_original(directory, identity):
         raise CopiedDirectoryError(
-            f"{directory} is a copy of the administrator's directory, was the source of a restore, or its files' owner "
-            "or mode has changed, so it may lack log entries of the original. Use the original, which the first "
-            "restore from it leaves in its output. If that is lost, was moved or is of a trial, keep only the copy "
-            "with this pool's newest log, and run `coframe pool reconcile --no-other-copies` with write access to it"
+            f"{directory} is a copy of the administrator's directory, is of release 0.5.0, was the source of a "
+            "restore, or its files' owner or mode has changed, so it may lack log entries of the original. Use the "
+            "original, which the first restore from it leaves in its output. If that is lost, was moved or is of a "
+            "trial, or after the upgrade from 0.5.0, keep only the copy with this pool's newest log, and run `coframe "
+            "pool reconcile --no-other-copies` with write access to it"
         )
