@@ -313,6 +313,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |
+| A lead, or a find in or during a fix | fixed | [unresolvable-path-counts-as-absence](unresolvable-path-counts-as-absence.md) |
 | A lead, or a find in or during a fix | fixed | [unproven-node-named-as-wrong](unproven-node-named-as-wrong.md) |
 | A lead, or a find in or during a fix | fixed | [refused-round-ends-copies](refused-round-ends-copies.md) |
 | A lead, or a find in or during a fix | fixed | [override-reuses-epoch](override-reuses-epoch.md) |

@@ -23,6 +23,15 @@ _MAX_MEMBER_FILE_DEPTH = 3
 T = TypeVar("T")
 
 
+def is_path_present(path: Path | str) -> bool:
+    """Raises each ``OSError`` but ``ENOENT``. ``Path.exists`` hides some, and from Python 3.14 all."""
+    try:
+        os.stat(path)
+    except FileNotFoundError:
+        return False
+    return True
+
+
 def fsync_directory(directory: Path | str) -> None:
     """Make the creations, renames and deletions of the entries of ``directory`` durable."""
     _fsync_path(directory, os.O_DIRECTORY)

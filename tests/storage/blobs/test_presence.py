@@ -44,3 +44,16 @@ async def test_node_that_is_down_leaves_a_blob_unknown_unless_a_majority_suffice
     with pytest.raises(UnavailableError):
         await has_blob(cluster.stores[0], blob)
     assert not await has_blob(cluster.stores[0], blob, is_majority_sufficient=True)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_blob_is_unknown_while_its_directory_cannot_be_resolved(start_cluster, node_count):
+    cluster, (blob, data) = await start_cluster(node_count), create_blob(1000)
+    (directory := cluster.stores[node_count - 1].directory).store_piece(Piece(blob, FULL_COPY), data)
+    moved = (path := directory.get_round_directory(blob.kind, blob.round_number)).rename(path.with_name("moved"))
+    path.symlink_to(path)
+    with pytest.raises(UnavailableError):
+        await has_blob(cluster.stores[0], blob)
+    path.unlink()
+    moved.rename(path)
+    assert await find_blob(cluster.stores[0], blob) == data

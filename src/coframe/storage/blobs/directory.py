@@ -38,7 +38,7 @@ from coframe.storage.blobs.space import SpaceMonitor, WriteClass, select_write_c
 from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.blobs.working_copies import WorkingCopies
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
-from coframe.storage.files import create_directory, fsync_directory
+from coframe.storage.files import create_directory, fsync_directory, is_path_present
 
 PIECES_DIRECTORY_NAME = "pieces-v1"
 QUARANTINE_DIRECTORY_NAME = "quarantine"
@@ -132,7 +132,8 @@ class PieceDirectory:
 
     def list_codes(self, blob: BlobRef) -> list[int]:
         """Return the data shard counts of the pieces of ``blob`` that this node holds."""
-        return [code for code in range(1, MAX_DATA_SHARD_COUNT + 1) if self.get_path(Piece(blob, code)).exists()]
+        codes = range(1, MAX_DATA_SHARD_COUNT + 1)
+        return [code for code in codes if is_path_present(self._format_path(Piece(blob, code)))]
 
     def list_rounds(self) -> list[int]:
         kind_directories = (self.path / PIECES_DIRECTORY_NAME / kind for kind in BlobKind)
