@@ -6,7 +6,7 @@
 |---|---|---|
 | While the nodes refused an older round's copy or update, the site stored no later copy. | One `try` covered all rounds. | Each round fails alone, newest first. |
 | While they refused an older round's list of lost blobs, or an upload, the site returned no later delta. | Each retry began with the whole list, and then the oldest round. | The same. The error is raised after the other rounds. |
-| A slow site returned its reference delta last, so the first round after a restore omitted its fill. | The oldest came first, so that an interrupted return left the newest rounds incomplete, where the next search begins. | The first lost blob makes a repeated search cover all kept rounds. |
+| A slow site returned its reference delta last, so the first round after a restore omitted its fill. | The oldest came first, so that an interrupted return left the newest rounds incomplete, where the next search begins. | Each search [covers all kept rounds](return-stops-at-intact-rounds.md). |
 
 Merely skipping a refused round would have been worse than the bug: a site fetched only rounds after its newest copy, so one transient refusal would have left [a gap](gaps-in-round-copies.md) for good.
 The site therefore lists the rounds in `pending-copies` before it stores a later one. A pass ends after four failures, since each can take 10 s.
@@ -15,7 +15,7 @@ A round that closes before the site has returned anything still omits the fill, 
 
 **Tests.** The two tests of a `refused_round` in `tests/site/test_kept_rounds.py`; their six cases fail without the fix. `test_interrupted_return_continues_behind_the_later_intact_rounds` now expects the same uploads in the opposite order.
 
-**Cost.** Up to 128 small requests for each repeated search.
+**Cost.** One small file.
 
 ## The other leads
 

@@ -86,6 +86,7 @@ async def test_interrupted_return_continues_behind_the_later_intact_rounds(kept,
     pool = MagicMock(request=AsyncMock(side_effect=lambda _, target, __: lost_blobs.get(target, [])))
     pool.__aenter__.return_value, pool.connection.is_uploading = pool, False
     monkeypatch.setattr(kept_rounds, "PoolClient", Mock(return_value=pool))
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
 
     async def run_site(upload: AsyncMock) -> None:
         monkeypatch.setattr(kept_rounds, "_upload_content", upload)
@@ -154,8 +155,38 @@ async def test_refused_round_delays_no_other_rounds_blobs(kept, monkeypatch, ref
     pool = create_pool(monkeypatch, request=list_blobs)
     upload = AsyncMock(side_effect=lambda _, target, __: lost_rounds.remove(parse_round("PUT", target)))
     monkeypatch.setattr(kept_rounds, "_upload_content", upload)
-    monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=lambda _: remaining_at_retry.append(set(lost_rounds))))
+    monkeypatch.setattr(kept_rounds, "MAX_SEARCH_DELAY_S", 0.0)
+    sleep = AsyncMock(side_effect=lambda delay_s: delay_s and remaining_at_retry.append(set(lost_rounds)))
+    monkeypatch.setattr(asyncio, "sleep", sleep)
     changes = Mock(wait_until=AsyncMock(side_effect=[True, asyncio.CancelledError]))
     with pytest.raises(asyncio.CancelledError):
         await kept.return_lost_blobs(pool, Mock(changes=changes, get_epoch=lambda: "epoch"))
     assert (remaining_at_retry, lost_rounds) == ([{refused_round}], set())
+
+
+async def test_lost_rounds_behind_intact_ones_are_returned(kept, monkeypatch):
+    """One current disk has the rounds that were written while a node was down, but only a shard of earlier ones."""
+    blobs = [describe_blob(BlobKind.SUBMISSION, number, bytes(100)) for number in (ROUND_COUNT, 2, 1)]
+    lost_blobs = {format_lost_blobs_target(blob.round_number): [blob] for blob in blobs}
+    pool = create_pool(monkeypatch, request=lambda _, target, __: lost_blobs.get(target, []))
+    monkeypatch.setattr(kept_rounds, "_upload_content", upload := AsyncMock())
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
+    changes = Mock(wait_until=AsyncMock(side_effect=[True, asyncio.CancelledError]))
+    with pytest.raises(asyncio.CancelledError):
+        await kept.return_lost_blobs(pool, Mock(changes=changes, get_epoch=lambda: "epoch"))
+    assert [call.args[1].rpartition("/")[0] for call in upload.call_args_list] == list(lost_blobs)
+
+
+async def test_lost_blob_of_the_round_that_is_open_at_the_recovery_is_returned_after_its_end(kept, monkeypatch):
+    blob, outcomes = describe_blob(BlobKind.SUBMISSION, ROUND_COUNT, bytes(100)), [Mock(), None, None]
+
+    def list_blobs(_method, target: str, _reply_type):
+        return [] if target != format_lost_blobs_target(ROUND_COUNT) else None if outcomes else [blob]
+
+    pool = create_pool(monkeypatch, request=list_blobs, get_outcome=lambda *_: outcomes.pop())
+    monkeypatch.setattr(kept_rounds, "_upload_content", upload := AsyncMock())
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
+    changes = Mock(wait_until=AsyncMock(side_effect=[True, asyncio.CancelledError]))
+    with pytest.raises(asyncio.CancelledError):
+        await kept.return_lost_blobs(pool, Mock(changes=changes, get_epoch=lambda: "epoch"))
+    assert [call.args[1].rpartition("/")[2] for call in upload.call_args_list] == [blob.digest]

@@ -18,9 +18,11 @@ from coframe.client.connection import Request
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
 from coframe.concurrency.retries import RetryPolicy, retry_operation
+from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.pool_log import Epoch
 from coframe.protocol.round_copies import (
     RECOVERY_ROUNDS_PATH,
     SealedRound,
@@ -39,10 +41,8 @@ MAX_FAILED_ROUND_COUNT = 4  # In one pass over the rounds, since each failure ca
 SPARE_DISK_SHARE = 0.25  # Of what max_disk_gb leaves beside a round's files.
 COPY_FILE_NAME = "copy.bin"
 EPOCH_FILE_NAME = "epoch.json"  # The epoch in which the pool had every blob that this site keeps.
-# The newest kept round at the first recovery since that epoch, or 0 once an upload has started.
-RECOVERY_ROUND_FILE_NAME = "recovery-round"
 PENDING_COPIES_FILE_NAME = "pending-copies"  # The rounds whose download has failed or is in progress, in decimal.
-INTACT_ROUND_COUNT = 2  # Old disks lack the newest rounds, so this many intact ones in a row end the search.
+MAX_SEARCH_DELAY_S = 5.0  # Between two intact rounds. Every site searches after each restart of all nodes.
 REQUEST_TIMEOUT_S = 10.0
 REPLICA_TIMEOUT_S = 30.0  # A site stops waiting for the other sites' copies once none has arrived for this long.
 POLL_INTERVAL_S = 1.0
@@ -77,6 +77,15 @@ async def _fetch_lost_blobs(pool: PoolClient, round_number: int) -> list[BlobRef
         if error.reason is not Reason.NOT_FOUND:  # The round's report is lost, or the nodes run 0.5.0.
             raise
         return None
+
+
+async def _has_round_ended(pool: PoolClient, round_number: int) -> bool:
+    try:
+        return await pool.get_outcome(round_number, MAX_WAIT_MS) is not None
+    except RefusalError as error:
+        if error.reason.is_retryable:
+            raise
+        return True  # The pool has lost or abandoned the round.
 
 
 class KeptRounds:
@@ -241,46 +250,42 @@ class KeptRounds:
         with suppress(OSError):
             checked_epoch = await asyncio.to_thread(path.read_bytes)
 
-        async def upload_blobs(newest_round: int) -> None:
-            recovery_round = await asyncio.to_thread(self._record_recovery_round, newest_round)
+        async def upload_blobs(epoch: Epoch | None) -> None:
+            rounds = await asyncio.to_thread(self._list_rounds)
             async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
                 pool.connection.set_node_urls(client.connection.node_urls)
-                await self._return_rounds(client, pool, recovery_round)
+                unlisted_rounds = await self._return_rounds(client, pool, rounds)
+                for number in unlisted_rounds.intersection(rounds[-1:]):  # Only its report names an open round's blobs.
+                    while witness.get_epoch() in (epoch, None) and not await _has_round_ended(pool, number):
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                    await self._return_rounds(client, pool, [number])
 
         while True:
             await witness.changes.wait_until(
                 lambda: witness.get_epoch() is not None and encode_message(witness.get_epoch()) != checked_epoch  # noqa: B023
             )
-            epoch = encode_message(witness.get_epoch())
-            if rounds := await asyncio.to_thread(self._list_rounds):
-                await retry_operation(partial(upload_blobs, rounds[-1]), RETRY_POLICY, (CoframeError, OSError))
-            checked_epoch = epoch
+            epoch = witness.get_epoch()
+            if await asyncio.to_thread(self._list_rounds):
+                await retry_operation(partial(upload_blobs, epoch), RETRY_POLICY, (CoframeError, OSError))
+            checked_epoch = encode_message(epoch)
             with suppress(OSError):
-                await asyncio.to_thread(path.with_name(RECOVERY_ROUND_FILE_NAME).unlink, missing_ok=True)
-                await asyncio.to_thread(path.write_bytes, epoch)
+                await asyncio.to_thread(path.write_bytes, checked_epoch)
 
-    def _record_recovery_round(self, newest_round: int) -> int:
-        """Return the round that an interrupted search has recorded, or else ``newest_round``."""
-        path = self._directory / RECOVERY_ROUND_FILE_NAME
-        with suppress(OSError, ValueError):
-            return int(path.read_bytes())
-        with suppress(OSError):
-            path.write_bytes(b"%d" % newest_round)
-        return newest_round
-
-    async def _return_rounds(self, client: PoolClient, pool: PoolClient, recovery_round: int) -> None:
+    async def _return_rounds(self, client: PoolClient, pool: PoolClient, rounds: list[int]) -> set[int]:
         """Start at the newest round, whose delta the next fill needs. Raise a round's error after the older rounds.
 
-        An intact round from ``recovery_round`` on may have ended after the recovery, so it does not end the search.
+        No intact round ends the search: one disk has all of a round that was written while another node was down.
+        Return the rounds of which the pool needs nothing, or which have not ended.
         """
-        errors, intact_count = list[CoframeError](), 0
-        for number in reversed(await asyncio.to_thread(self._list_rounds)):
+        errors, unlisted_rounds, delay_s = list[CoframeError](), set[int](), 0.0
+        for number in reversed(rounds):
             try:
-                if (blobs := await _fetch_lost_blobs(pool, number)) is not None:
-                    intact_count = 0 if blobs else intact_count + (number < recovery_round)
-                if blobs:  # The rounds that this call completes must not end a repeated search.
-                    with suppress(OSError):
-                        await asyncio.to_thread((self._directory / RECOVERY_ROUND_FILE_NAME).write_bytes, b"0")
+                blobs = await _fetch_lost_blobs(pool, number)
+                if blobs is None:
+                    unlisted_rounds.add(number)
+                elif not blobs:
+                    await asyncio.sleep(delay_s)
+                delay_s = 0.0 if blobs else min(delay_s + POLL_INTERVAL_S / 2, MAX_SEARCH_DELAY_S)
                 for blob in blobs or ():
                     while client.connection.is_uploading:
                         await asyncio.sleep(POLL_INTERVAL_S)
@@ -289,10 +294,11 @@ class KeptRounds:
                         logger.info("returned a blob that the pool had lost", round=number, size=blob.size)
             except CoframeError as error:
                 errors.append(error)
-            if intact_count == INTACT_ROUND_COUNT or len(errors) == MAX_FAILED_ROUND_COUNT:
+            if len(errors) == MAX_FAILED_ROUND_COUNT:
                 break
         if errors:
             raise errors[0]
+        return unlisted_rounds
 
     def read_blob(self, blob: BlobRef) -> bytes | None:
         for path in self._get_path(blob.round_number).glob("*.bin"):

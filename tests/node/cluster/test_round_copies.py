@@ -11,9 +11,13 @@ from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.round_copies import format_lost_blobs_target
+from coframe.protocol.rounds import RoundReport
 from coframe.replay.verification import replay_pool
 from coframe.site.kept_rounds import COPY_FILE_NAME, MAX_FETCHED_COUNT
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, KEPT_ROUNDS_DIRECTORY_NAME
+from coframe.storage.blobs import StorageOptions
+from coframe.storage.blobs.directory import PieceDirectory
+from coframe.storage.blobs.layout import Piece
 from tests.node.cluster.test_old_disks import take_snapshot
 from tests.node.cluster.test_recovery import A, B
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster
@@ -126,6 +130,28 @@ async def test_damaged_copy_and_missing_delta_cost_only_their_rounds(pool_path):
     with pytest.raises(IntegrityError, match=r"round 2.* is missing"):
         await run_replay()
     assert json.loads(await run_replay("--allow-lost-rounds"))["lost_rounds"] == [2]
+
+
+async def test_single_remaining_shard_blocks_no_backup_export_or_replay(pool_path):
+    async with PoolFixture(pool_path, 3) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+            await pool.run_round(2)
+            report = await pool.administrator.download_message((await list_results(pool))[0].report, RoundReport)
+            payload = await pool.administrator.download_blob(blob := report.submissions[0].payload)
+        pool.remove_kept_rounds()
+        for path in list(pool_path.glob(f"node-*/data/blobs/**/*{blob.digest}*")):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        directory = PieceDirectory(pool_path / "node-0" / "data" / "blobs", 0, StorageOptions())
+        directory.store_piece(Piece(blob, 2), payload)
+        async with LocalCluster(pool_path):
+            await pool.wait_for_recovery()
+            with expect_refusal(Reason.NOT_FOUND, "3 of 3 nodes answered, with 1 pieces"):
+                await pool.administrator.download_blob(blob)
+            assert (await write_backup(pool.administrator, pool_path.parent / "backup"))[1] == 1
+            assert (await replay_pool(pool.administrator, 1, allows_lost_rounds=True)).lost_rounds == (1,)
+            await pool.run_command("export", pool_path.parent / "bundle", "--allow-lost-rounds")
 
 
 async def test_rounds_that_end_while_no_site_runs_leave_no_gap(pool_path):

@@ -42,7 +42,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.trust import TRUST_PATH
-from coframe.storage.blobs.fetching import MissingPiecesError
+from coframe.storage.blobs.fetching import LostPiecesError, MissingPiecesError
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 from coframe.storage.blobs.store import AbsentRoundBlobError
 from coframe.storage.metadata.checksums import DamagedRecordError
@@ -161,6 +161,8 @@ def create_application(
             except (AbsentRoundBlobError, MissingPiecesError) as error:  # A client takes either for a deleted blob.
                 if conflict := await context.archive_markers.describe_wrong_archive():
                     raise UnavailableError(f"{error.message}, but an archive may: {conflict}") from error
+                if isinstance(error, LostPiecesError) and route.handler is chain_routes.get_blob:  # No retry can help.
+                    raise RefusalError(Reason.NOT_FOUND, error.message) from error
                 raise
             return reply if isinstance(reply, web.StreamResponse) else build_reply(reply)
 

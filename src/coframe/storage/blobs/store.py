@@ -16,7 +16,7 @@ from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.archive import open_archive
 from coframe.storage.blobs.derived_blobs import BlobRebuilder
 from coframe.storage.blobs.directory import PieceDirectory
-from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob, has_enough_pieces
+from coframe.storage.blobs.fetching import CorruptBlobError, LostPiecesError, fetch_blob, has_enough_pieces
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.ingest import BodyReader, UploadReceiver, UploadStream
 from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Holdings, Piece, get_fault_tolerance
@@ -307,7 +307,8 @@ class BlobStore:
                 if (data := await self._derived_reader.read_blob(blob)) is not None:
                     return data, False
             except RefusalError as rebuild_error:  # The blob is absent only if a source is known to be absent too.
-                error = rebuild_error if error.reason is Reason.NOT_FOUND else error
+                is_absent = error.reason is Reason.NOT_FOUND or isinstance(error, LostPiecesError)
+                error = rebuild_error if is_absent else error
         if self.archive_reader is not None:
             # The nodes may have failed only briefly, and a blob that they hold must not wait for a silent archive.
             retries = [] if error.reason is Reason.NOT_FOUND else [self._repeat_fetch(blob)]
