@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 import pytest
+import safetensors.numpy
 from msgspec.structs import replace
 
 from coframe.client.connection import Attempt, Request
@@ -14,11 +15,12 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import UnavailableError
 from coframe.site.declaration import load_settings
 from coframe.site.export_selection import SELECTED_WEIGHTS_FILE_NAME
+from coframe.site.site_frame import ANCHOR_FILE_NAME
 from coframe.site.site_model import SiteModel
 from coframe.site.status import read_status
 from tests.site.conftest import MODEL
 from tests.site.mock_pool import wait_until
-from tests.site.test_agent import run_audited_round, start_agent
+from tests.site.test_agent import publish_rotated_revision, run_audited_round, start_agent
 from tests.site.test_commands import run_command
 from tests.site.test_witness import discard_rounds
 from tests.site.view_logs import write_view_logs
@@ -139,3 +141,47 @@ async def test_old_copy_of_the_directory_exports_no_earlier_revision(pool, site_
     pool.end_round()
     await agent
     assert (exported_in_round, read_revision(path)) == (2, 3)
+
+
+async def test_improving_export_downloads_its_damaged_weights_again(pool, site_directory, tmp_path, monkeypatch):
+    def damage_stored_weights():
+        content = bytearray((stored_path := site_directory / SELECTED_WEIGHTS_FILE_NAME).read_bytes())
+        content[100] ^= 1
+        stored_path.write_bytes(content)
+
+    monkeypatch.setattr(SiteModel, "measure_held_out_ratio", lambda model: 0.5 + model.revision / 100)
+    settings = {"export_path": (path := tmp_path / "model"), "export_revision": "improving"}
+    await run_audited_round(pool, site_directory, **settings)
+    damage_stored_weights()
+    await run_audited_round(pool, site_directory, **settings)
+    assert read_revision(path) == 1
+    damage_stored_weights()
+    del pool.blobs[pool.revisions[1].weights.digest]
+    await run_audited_round(pool, site_directory, **settings)
+    assert read_revision(path) == 1
+    assert SELECTED_WEIGHTS_FILE_NAME in await run_command("site", "status", "-d", site_directory)
+
+
+@pytest.mark.parametrize("deleted_name", ["model", ANCHOR_FILE_NAME])
+async def test_pinned_export_follows_a_deleted_file_or_anchor(pool, site_directory, deleted_name):
+    async def complete_round():
+        number = pool.open_round().round_number
+        await wait_until(lambda: pool.is_audited(number))
+        pool.end_round()
+
+    def read_content():
+        return path.exists() and {name: item.tobytes() for name, item in safetensors.numpy.load_file(path).items()}
+
+    path = site_directory / "model"
+    publish_rotated_revision(pool)
+    await run_audited_round(pool, site_directory, fixed_frame=True)  # Revision 1 becomes the anchor.
+    settings = {"export_path": path, "export_revision": 0, "fixed_frame": True}
+    agent = start_agent(site_directory, round_count=3, **settings)
+    await complete_round()
+    await complete_round()
+    (site_directory / deleted_name).unlink()
+    await complete_round()
+    await agent
+    content = read_content()
+    await run_audited_round(pool, site_directory, **settings)
+    assert content == read_content()

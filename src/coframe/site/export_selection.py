@@ -14,7 +14,7 @@ from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
 from coframe.model.formats import Int32Array
 from coframe.protocol.encoding import hash_bytes
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
 from coframe.site.settings import SiteSettings
@@ -66,16 +66,22 @@ class ExportSelector:
         elif self._choice > head.header.number:
             raise CoframeError(f"export_revision is {self._choice}, but the newest revision is {head.header.number}")
         else:
-            header = await _fetch_header(pool, self._choice)
-            weights = np.frombuffer(await pool.download_blob(header.weights), np.int32)
-            selected = await load_revision(pool, cache, header, weights)
+            return await self._download_revision(pool, cache, await _fetch_header(pool, self._choice))
         if selected is not stored:
-            content = selected.header.number.to_bytes(_NUMBER_SIZE, "little") + selected.weights.data.cast("B")
-            await asyncio.to_thread(write_file_atomically, self._path, content, PRIVATE_FILE_MODE)
+            await self._store_revision(selected)
         return selected
 
+    async def _store_revision(self, revision: LoadedRevision) -> None:
+        content = revision.header.number.to_bytes(_NUMBER_SIZE, "little") + revision.weights.data.cast("B")
+        await asyncio.to_thread(write_file_atomically, self._path, content, PRIVATE_FILE_MODE)
+
+    async def _download_revision(self, pool: PoolClient, cache: PoolCache, header: Revision) -> LoadedRevision:
+        weights = np.frombuffer(await pool.download_blob(header.weights), np.int32)
+        await self._store_revision(revision := await load_revision(pool, cache, header, weights))
+        return revision
+
     async def _load_stored(self, pool: PoolClient, cache: PoolCache, head: Revision) -> LoadedRevision | None:
-        """Return None if the file is absent or damaged, or if the chain has abandoned its revision."""
+        """Return None if the file is absent or of no use. For "improving", other weights are downloaded again."""
         with suppress(FileNotFoundError):
             content = memoryview(await asyncio.to_thread(self._path.read_bytes))
             number, weights = int.from_bytes(content[:_NUMBER_SIZE], "little"), content[_NUMBER_SIZE:]
@@ -83,6 +89,14 @@ class ExportSelector:
                 header = await _fetch_header(pool, number)
                 if header.weights.digest == await asyncio.to_thread(hash_bytes, weights):
                     return await load_revision(pool, cache, header, np.frombuffer(weights, np.int32))
+                if self._choice == "improving":  # Otherwise any head would replace the best revision.
+                    try:
+                        return await self._download_revision(pool, cache, header)
+                    except RefusalError as error:
+                        raise CoframeError(
+                            f"{self._path} does not match revision {number}, and the pool does not serve its weights "
+                            f"({error}); delete that file to export the newest revision"
+                        ) from error
             logger.warning("the exported revision's weights are damaged or abandoned", path=str(self._path))
         return None
 

@@ -14,6 +14,7 @@ from coframe.site.input_layout import InputLayout
 from coframe.site.input_transform import InputTransform, is_centered, load_frame_offset
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export
+from coframe.site.site_frame import ANCHOR_FILE_NAME
 from coframe.site.site_model import load_action_map, load_input_transform
 
 
@@ -46,7 +47,7 @@ class ExportWriter:
         return is_centered(config) and transform.frame_offset is None
 
     async def update_export(self) -> None:
-        """Write ``revision``, unless the file has it with the same transform and layout."""
+        """Write ``revision``, unless the file has it with the same transform, layout and anchor."""
         async with self._lock:
             if self.revision is not None and self._settings.export_path is not None:
                 await asyncio.to_thread(self._write_export, self.revision, self._settings.export_path)
@@ -66,8 +67,12 @@ class ExportWriter:
             transform = InputTransform(offset, load_action_map(directory, settings, assets.stem, camera), camera)
         arrays = [None if part is None else part.tobytes() for part in (transform.frame_offset, transform.action_map)]
         inputs = metadata, layout, arrays, transform.camera
-        if inputs != self._written_inputs:
+        if (inputs, self._read_anchor()) != self._written_inputs or not path.exists():
             export = build_site_export(directory, settings, config, assets, weights, layout, transform, metadata)
             # A controller may reload the file whenever it changes, so a restart does not replace an equal one.
             write_export(path, export.content, 0o666, keeps_equal_file=self._written_inputs is None)
-            self._written_inputs = inputs
+            self._written_inputs = inputs, self._read_anchor()  # The export may have created the anchor.
+
+    def _read_anchor(self) -> bytes | None:
+        path = self._directory / ANCHOR_FILE_NAME
+        return path.read_bytes() if self._settings.fixed_frame and path.exists() else None
