@@ -36,11 +36,8 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Access and messages
 
-- While a recovery lacks headers or has no log, a revoked node key with a member's key can store any number of them, and each request restarts the adoption.
 - A core worker that restarts every few seconds resets its node's overdue time. If all do, no stall is reported.
 - Seen: the `pool status` that ends a recovery after a long sleep still prints "read-only", and points to `log_step_failed`. A rollback before a final rotation left an unused `credentials.next.json` at the site.
-- A node that regains its quorum may answer a revoked member until its watch delivers the revocation. One run with a suspended etcd member did not show it.
-- `test_route_guards.py` sends no body to the routes for round copies and lost blobs, so it checks neither for a slow body or a revocation during it.
 
 ## Not tried
 

@@ -208,13 +208,13 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | known 38 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
 | known 39 | fixed in part | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
 | known 40 | open | [anonymous-connections-stall-starved-node](anonymous-connections-stall-starved-node.md) |
-| known 41 | fixed for `pool revoke` and reissues | [cut-off-node-misses-revocation](cut-off-node-misses-revocation.md) |
+| known 41 | fixed for `pool revoke`, reissues and administrators' rotations | [cut-off-node-misses-revocation](cut-off-node-misses-revocation.md) |
 | known 42 | fixed | [outdated-recovery-plan-crashes](outdated-recovery-plan-crashes.md) |
 | known 43 | open | [restart-beside-absent-node](../restart-beside-absent-node.md) |
 | known 44 | open | [restart-waits-for-sites](restart-waits-for-sites.md) |
 | known 45 | fixed | [adoption-after-two-restores](adoption-after-two-restores.md) |
 | known 46 | open | [slow-founder](slow-founder.md) |
-| known 47 | open | [sites-miss-new-addresses](sites-miss-new-addresses.md) |
+| known 47 | fixed, except while all its nodes are down | [sites-miss-new-addresses](sites-miss-new-addresses.md) |
 | known 48 | fixed in part | [large-budgets](../large-budgets.md) |
 | known 49 | open | [concurrent-working-copies](concurrent-working-copies.md) |
 | known 50 | fixed | [damaged-extract-fails-site-replay](damaged-extract-fails-site-replay.md), [wrong-refusal-gives-offense](wrong-refusal-gives-offense.md) |
@@ -311,6 +311,8 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [growth-stalls-without-certificates](growth-stalls-without-certificates.md) |
 | A lead, or a find in or during a fix | fixed | [removed-node-indexes-past-node-set](removed-node-indexes-past-node-set.md) |
 | A lead, or a find in or during a fix | fixed | [cutoff-refuses-honest-node](cutoff-refuses-honest-node.md) |
+| A lead, or a find in or during a fix | fixed | [unbounded-recovery-headers](unbounded-recovery-headers.md) |
+| A lead, or a find in or during a fix | fixed | [dry-run-passes-without-root-key](dry-run-passes-without-root-key.md) |
 | A lead, or a find in or during a fix | fixed | [interrupted-restore-leaves-two-originals](interrupted-restore-leaves-two-originals.md) |
 | A lead, or a find in or during a fix | fixed | [restore-keeps-lost-certificates](restore-keeps-lost-certificates.md) |
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |

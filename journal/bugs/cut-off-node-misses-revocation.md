@@ -20,6 +20,12 @@ ends when every worker of every node has confirmed, or after 32 s, when the leas
 
 **Cost.** While a node is down, these commands take 32 s. The change itself applies on the other nodes at once, as before. Otherwise each worker reads the members once and writes one record.
 
-**Limits.** `POST /v1/admin/revocations` alone does not wait, nor does a member's rotation of its own key. The confirmations are unsigned. The same entry of 0.5.0 lists [further limits](documented-limits.md), which remain.
+**Two later gaps.** A model read that a node which regains its quorum after those 32 s answers from its copy until the watch has resumed. A test with a delayed watch showed it. After 15 s without a read, a worker now compares its copy with
+the store once before it authenticates again; shorter elections cost nothing. An administrator's `pool rotate-key` now waits for a barrier too.
 
-**Tests.** `tests/node/test_revoked_reader.py::test_revocation_is_reported_only_once_no_node_accepts_the_member`, which replaces the expected failure, and `tests/node/test_member_barriers.py`
+Other members' rotations do not. A barrier makes each worker of each node read all members, which for 8,192 is 1.5 MB, and 17 to 32 ms of its event loop for the decoding alone (three runs). At 50 requests a second, one site
+could then occupy every worker. Waiting 32 s without a barrier would delay each rotation, and protects nothing that the node does not end by itself at the same time. A member whose key is stolen needs a reissue anyway, since the thief can rotate too.
+
+**Limits.** `POST /v1/admin/revocations` alone does not wait. A watch that lags by over 17 s while reads succeed is not noticed. The confirmations are unsigned. The same entry of 0.5.0 lists [further limits](documented-limits.md), which remain.
+
+**Tests.** `tests/node/test_revoked_reader.py::test_revocation_is_reported_only_once_no_node_accepts_the_member`, which replaces the expected failure, the next test in that file, and `tests/node/test_member_barriers.py`.

@@ -12,14 +12,25 @@
 - `pool revoke` reads the members from every node, which TLS authenticates, and repeats the revocation at each one that lacks it. A signed acknowledgment through the first node was the earlier plan. It needs a new signed message, and that node could pass off
   a withheld one as a region that is down. A node that does not answer costs 3 s.
 
-**Open.** None of these was built. Each needs a host that subverts etcd or its API, which can already stop the pool and [leave a site's deltas out](host-omits-saved-delta.md).
+**Open.** Each needs a host that subverts etcd or its API, which can already stop the pool and [leave a site's deltas out](host-omits-saved-delta.md).
 
 | A host can | What a fix needs |
 |---|---|
 | Acknowledge another change than a revocation without storing it, or a revocation if the administrator reaches no other region | The same check for each kind of change |
-| Cause a recovery, or write another epoch, after which the regions forget the change | A recovery may replace any change that is not final, so a region that insisted would stop an honest pool. The epoch would need two regions' signatures. |
-| Drop a change that one other region missed while it was cut off, and open the round with that region | Three signing regions, which gives up the loss of one |
-| Repeat a revocation after a reinstatement, or a pause | Neither names an order, since a recovery applies them to any log. The anchor would have to list every applied pair of a signature and a name for ever, and a retried request that meets a reinstatement would then stop the pool. |
+| Cause a recovery, or write another epoch, after which the regions forget the change | None exists in a region. An honest rollback replaces a change that is not final, and a host that stops the quorum causes a real epoch, which two regions would sign. `pool revoke` says whether the change is final. |
+| Drop a change that one other region missed while it was cut off, and open the round with that region | None exists. To that region, the run equals one in which no change was made and the third region is lost, in which it must sign. |
+| Repeat a revocation after a reinstatement, or a pause | Neither names an order, since a recovery applies them to any log. See below. |
+
+**The attempt against a repeated revocation** is [`applied_revocations.patch`](../../experiments/applied_revocations.patch). The anchor lists each applied pair of a signature and a name, and the regions refuse a second application.
+
+| One simulated schedule each | Today | With the patch |
+|---|---|---|
+| A host repeats a revocation after a reinstatement | The round opens without the site | No round opens |
+| An administrator revokes again through the HTTP API, without a request ID | The round opens | **No round opens** |
+| The held revocation of disks from a recovery is applied to the later log | The round opens | **No round opens** |
+
+It lost. The last row needs no hostile host, and writes what a host could write, so no rule of the verifier separates them. The recovery itself would have to skip applied pairs. Each pair also adds 35 bytes to every later opening's log entry.
+And the gain is small: the host then stops the pool instead of excluding one member, which `pool members` shows and `pool reinstate` undoes.
 
 **Tests.** `tests/deterministic/test_forged_administration.py::test_host_cannot_drop_a_revocation_before_a_restart_of_the_workers`, `tests/node/test_seen_changes.py` and `tests/node/test_revoked_reader.py::test_revocation_that_its_node_only_acknowledges_reaches_the_other_regions`.
 The expected failure is `test_host_cannot_repeat_a_revocation_after_a_reinstatement`.

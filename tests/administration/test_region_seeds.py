@@ -4,7 +4,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.admin.root_key import get_root_key_path
+from coframe.admin.root_key import create_root_key, get_root_key_path
 from coframe.protocol import key_changes, vrf
 from coframe.protocol.challenges import compute_seed
 from coframe.protocol.encoding import FORMAT_VERSION
@@ -28,8 +28,17 @@ def test_upgrade_creates_the_region_keys_that_a_key_set_of_0_5_0_lacks(tmp_path,
         assert pool.run_round().record.version == 5
 
         offline_path = get_root_key_path(pool.admin_directory).rename(tmp_path / "offline.json")
-        with pytest.raises(CoframeError, match="keeps its format version, because the region keys need the root key"):
-            pool.run_command("upgrade")
+        create_root_key(other_path := tmp_path / "other.json")
+        for options in (["--dry-run"], []):
+            with pytest.raises(
+                CoframeError, match="keeps its format version, because the region keys need the root key"
+            ):
+                pool.run_command("upgrade", *options)
+            with pytest.raises(CoframeError, match=r"other\.json"):
+                pool.run_command("upgrade", "--root-key", other_path, *options)
+        root_key = offline_path.read_bytes()
+        assert "Nothing was changed" in pool.run_command("upgrade", "--root-key", offline_path, "--dry-run")
+        assert offline_path.read_bytes() == root_key
         pool.run_command("upgrade", "--root-key", offline_path)
         report = pool.run_round()
         assert (report.record.version, len(report.record.region_keys or ())) == (FORMAT_VERSION, 3)

@@ -8,6 +8,8 @@ import aiohttp
 import psutil
 
 from coframe.cli.pool import members
+from coframe.node.runtime import open_metadata
+from coframe.node.state.member_barriers import list_unconfirmed_nodes
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
@@ -64,6 +66,13 @@ async def test_revocation_is_reported_only_once_no_node_accepts_the_member(tmp_p
         finally:
             with suppress(psutil.NoSuchProcess):
                 etcd.resume()
+
+
+async def test_administrators_rotation_ends_once_each_node_has_confirmed_it(tmp_path):
+    async with start_api_pool(tmp_path) as pool:
+        await pool.run_command("rotate-key")
+        async with open_metadata(pool.cluster.get_node_directory(0)) as metadata:
+            assert await list_unconfirmed_nodes(metadata, 1, 1) == ()
 
 
 async def test_revocation_that_its_node_only_acknowledges_reaches_the_other_regions(tmp_path, monkeypatch):

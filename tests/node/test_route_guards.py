@@ -2,8 +2,10 @@
 
 import asyncio
 import dataclasses
+import shutil
 import time
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -14,13 +16,16 @@ from msgspec.structs import replace
 
 from coframe.admin.backup import Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.restored_pool import restore_pool
+from coframe.admin.root_key import get_root_key_path
 from coframe.node import rate_limits
 from coframe.node.api import application
 from coframe.node.api.application import ROUTES
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
 from coframe.node.api.calls import ANY_ROLE
 from coframe.node.api.member_routes import UNENROLLED_KEY_HANDLERS
+from coframe.node.api.recovery_routes import MAX_HEADER_UPLOAD_COUNT
 from coframe.node.api.refusal_pauses import REFUSAL_PAUSE_S
 from coframe.node.rate_limits import BURST_S, CONCURRENT_REQUESTS, REQUESTS_PER_S, MemberLimits
 from coframe.node.recovery.inputs import HELD_PREFIX
@@ -28,7 +33,8 @@ from coframe.node.recovery.log_state import RECOVERY_PREFIX
 from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import ATTEMPT_PREFIX, REVISION_PREFIX, SLOT_PREFIX
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.encoding import FORMAT_VERSION, decode_message, encode_message, hash_bytes, hash_message
+from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import (
     LOG_SYNC_PATH,
@@ -38,23 +44,32 @@ from coframe.protocol.pool_log import (
     WitnessReport,
 )
 from coframe.protocol.read_tokens import create_read_token
-from coframe.protocol.signatures import SigningKey
+from coframe.protocol.round_copies import (
+    RECOVERY_ROUNDS_PATH,
+    SealedRound,
+    encode_copy,
+    format_copy_target,
+    format_lost_blobs_target,
+)
+from coframe.protocol.rounds import Revision
+from coframe.protocol.signatures import Signed, SigningKey
 from tests.node.node_keys import load_node_keys
 from tests.node.test_api_limits import build_header
-from tests.support.submissions import PAYLOAD_SIZE, build_commitment, start_api_pool
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
+from tests.support.waiting import wait_until
 
 BODY = b" " * 1000 + b"{}"
 PAYLOAD = bytes(PAYLOAD_SIZE)
 PAYLOAD_PATH, ANSWER_PATH = "/v1/rounds/{round_number}/payload", "/v1/rounds/{round_number}/answers/{exchange_index}"
 WEIGHTS_PATH = RECOVERY_WEIGHTS_PATH + "/{digest}"
-BODILESS_PATHS = {  # They reply at once. The last two read a body only for a round that the nodes have lost.
+BODILESS_PATHS = {  # They reply at once. The last two read a body only in the states "missing_round" and "lost_blob".
     "/v1/admin/rounds/{round_number}/abort",
     "/v1/recovery/rounds/{round_number}",
     "/v1/rounds/{round_number}/lost-blobs/{digest}",
 }
 WRITE_ROUTES = [route for route in ROUTES if route.method != "GET"]
 RESTORE_ROUTES = [route for route in WRITE_ROUTES if route.admits_revoked]
-in_each_state = pytest.mark.parametrize("is_restored", [False, True], ids=["open_round", "restore"])
+in_each_state = pytest.mark.parametrize("state", ["open_round", "restore", "missing_round", "lost_blob"])
 
 
 def format_target(route, round_number=9):
@@ -109,7 +124,7 @@ async def enroll_writers(pool, routes):
     return writes
 
 
-async def prepare_open_round(pool):
+async def prepare_open_round(pool, _directory):
     writes = await enroll_writers(pool, [route for route in WRITE_ROUTES if route not in RESTORE_ROUTES])
     record, uploader, prover = await pool.open_round(), writes[PAYLOAD_PATH].client, writes[ANSWER_PATH].client
     await prover.submit_payload(build_commitment(prover, record, PAYLOAD), PAYLOAD)
@@ -145,11 +160,61 @@ async def prepare_restore(pool, directory):
     return writes
 
 
+async def run_aborted_round(pool, site):
+    await site.submit_payload(build_commitment(site, await pool.open_round(), PAYLOAD), PAYLOAD)
+    await pool.run_command("abort")
+    await pool.wait_for_outcome(pool.administrator, 1)
+
+
+async def prepare_missing_round(pool, directory):
+    """The pool is restored from a backup from before round 1, and waits for the site that has that round's copy."""
+    (site,) = await pool.enroll_members("site")
+    await write_backup(pool.administrator, directory / "backup")
+    await run_aborted_round(pool, site)
+    sealed = await site.request("GET", format_copy_target(1), SealedRound)
+    await pool.run_command("status")  # The restore takes the log with round 1 from the administrator's directory.
+    await pool.witness.close()
+    await pool.cluster.stop()
+    restore_pool(Backup(directory / "backup"), directory / "pool", directory / "restored")
+    pool.cluster = await pool.enter_async_context(LocalCluster(directory / "restored"))
+
+    async def is_round_missing():
+        await update_node_certificates(pool.administrator, get_root_key_path(directory / "restored/admin"))
+        return pool.administrator.trust_root.chain.trust_version > trust_version and await site.request(
+            "GET", RECOVERY_ROUNDS_PATH, object
+        )
+
+    trust_version = pool.administrator.trust_root.chain.trust_version
+    await wait_until(is_round_missing)
+    return {(target := f"{RECOVERY_ROUNDS_PATH}/1"): Write(site, "PUT", target, bytes(encode_copy(sealed, b"")))}
+
+
+async def prepare_lost_blob(pool, directory):
+    (site,) = await pool.enroll_members("site")
+    await run_aborted_round(pool, site)
+    for path in list_payload_files(pool):  # The node may be deleting the working copy, a directory, too.
+        shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
+    target = f"{format_lost_blobs_target(1)}/{hash_bytes(PAYLOAD)}"
+    return {target: Write(site, "PUT", target, PAYLOAD)}
+
+
+def list_payload_files(pool):
+    return list(pool.cluster.get_node_directory(0).blobs_directory.rglob(f"*{hash_bytes(PAYLOAD)}*"))
+
+
+STATE_PREPARATIONS = {
+    "open_round": prepare_open_round,
+    "restore": prepare_restore,
+    "missing_round": prepare_missing_round,
+    "lost_blob": prepare_lost_blob,
+}
+
+
 @asynccontextmanager
-async def start_pool_for_writes(directory, is_restored, **policy):
-    """Yield the pool and its ``Write`` objects by path. The two states together cover ``WRITE_ROUTES``."""
+async def start_pool_for_writes(directory, state, **policy):
+    """Yield the pool and its ``Write`` objects by path. The states together cover ``WRITE_ROUTES``."""
     async with start_api_pool(directory, tls=False, **policy) as pool:
-        yield pool, await (prepare_restore(pool, directory) if is_restored else prepare_open_round(pool))
+        yield pool, await STATE_PREPARATIONS[state](pool, directory)
 
 
 async def add_unenrolled_writes(pool, writes):
@@ -171,8 +236,8 @@ async def read_member_status(pool, client):
 
 
 async def read_upload_records(pool):
-    """Return the metadata that the submissions and the uploads of a restore write."""
-    records = {}
+    """Return the metadata that the submissions and the uploads of a restore write, and the payload's files."""
+    records = {str(path): b"" for path in list_payload_files(pool)}
     async with open_metadata(pool.cluster.get_node_directory(0)) as store:
         for prefix in (SLOT_PREFIX, ATTEMPT_PREFIX, REVISION_PREFIX, RECOVERY_PREFIX):
             records |= await store.get_prefix(prefix)
@@ -180,15 +245,15 @@ async def read_upload_records(pool):
 
 
 @in_each_state
-async def test_no_route_waits_for_an_oversized_body(tmp_path, is_restored):
-    async with start_pool_for_writes(tmp_path, is_restored) as (pool, writes):
+async def test_no_route_waits_for_an_oversized_body(tmp_path, state):
+    async with start_pool_for_writes(tmp_path, state) as (pool, writes):
         writes = await start_writes(pool, await add_unenrolled_writes(pool, writes), 1 << 40)
         async with asyncio.timeout(BODY_IDLE_TIMEOUT_S - 5):
             assert {path: await write.reply for path, write in writes.items()} == dict.fromkeys(writes, 413)
 
 
 @in_each_state
-async def test_every_route_ends_a_trickling_body(tmp_path, is_restored):
+async def test_every_route_ends_a_trickling_body(tmp_path, state):
     """A payload ends with its round's deadline, and an answer with the round's end."""
 
     async def trickle_body(write):
@@ -201,7 +266,7 @@ async def test_every_route_ends_a_trickling_body(tmp_path, is_restored):
             return write.reply.result()
 
     policy = {"deadline_ms": 30_000, "challenge_timeout_ms": 20_000}
-    async with start_pool_for_writes(tmp_path, is_restored, **policy) as (pool, writes):
+    async with start_pool_for_writes(tmp_path, state, **policy) as (pool, writes):
         expected = {
             path: 409 if path in (PAYLOAD_PATH, ANSWER_PATH) else 503 for path in writes.keys() - BODILESS_PATHS
         }
@@ -243,37 +308,59 @@ async def replace_keys(pool, clients):
     )
 
 
-async def test_every_write_refuses_a_key_that_is_revoked_during_its_body(tmp_path):
+@pytest.mark.parametrize("state", ["open_round", "lost_blob"])
+async def test_every_write_refuses_a_key_that_is_revoked_during_its_body(tmp_path, state):
     """The uploads of a recovery have the next test."""
-    async with start_pool_for_writes(tmp_path, is_restored=False) as (pool, writes):
+    async with start_pool_for_writes(tmp_path, state) as (pool, writes):
         statuses, has_changed = await finish_writes_after(pool, writes, revoke_members)
         assert (statuses, has_changed) == (dict.fromkeys(statuses, 401), False)
 
 
-async def test_recovery_takes_the_uploads_of_a_site_that_is_revoked_during_their_bodies(tmp_path):
+@pytest.mark.parametrize("state", ["restore", "missing_round"])
+async def test_recovery_takes_the_uploads_of_a_site_that_is_revoked_during_their_bodies(tmp_path, state):
     """A revoked site may hold the newest revision."""
-    async with start_pool_for_writes(tmp_path, is_restored=True) as (pool, writes):
+    async with start_pool_for_writes(tmp_path, state) as (pool, writes):
         assert await finish_writes_after(pool, writes, revoke_members) == (
             dict.fromkeys(writes.keys() - BODILESS_PATHS, 200),
             True,
         )
 
 
-async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_path):
+@pytest.mark.parametrize("state", ["open_round", "lost_blob"])
+async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_path, state):
     """A recovering pool replaces no key."""
-    async with start_pool_for_writes(tmp_path, is_restored=False) as (pool, writes):
+    async with start_pool_for_writes(tmp_path, state) as (pool, writes):
         statuses, has_changed = await finish_writes_after(pool, writes, replace_keys)
         assert (statuses, has_changed) == (dict.fromkeys(statuses, 401), False)
 
 
 @in_each_state
-async def test_uploads_of_these_tests_succeed_with_an_unchanged_key(tmp_path, is_restored):
-    async with start_pool_for_writes(tmp_path, is_restored) as (pool, writes):
-        uploads = writes if is_restored else {path: writes[path] for path in (PAYLOAD_PATH, ANSWER_PATH)}
+async def test_uploads_of_these_tests_succeed_with_an_unchanged_key(tmp_path, state):
+    async with start_pool_for_writes(tmp_path, state) as (pool, writes):
+        uploads = {path: writes[path] for path in (PAYLOAD_PATH, ANSWER_PATH)} if state == "open_round" else writes
         assert await finish_writes_after(pool, uploads, None) == (
             dict.fromkeys(uploads.keys() - BODILESS_PATHS, 200),
             True,
         )
+
+
+async def test_one_key_stores_a_limited_number_of_header_pages(tmp_path):
+    """Another member can continue, after which the first one's repeated request succeeds."""
+    async with start_pool_for_writes(tmp_path, "restore") as (_, writes):
+        key = load_node_keys(tmp_path / "pool/node-0").signer
+        (signed,) = decode_message(writes[RECOVERY_REVISIONS_PATH].body, list[Signed[Revision]])
+        head = replace(signed.message, version=FORMAT_VERSION)
+        pages = [[key.sign_message(replace(head, number=3 + index))] for index in range(MAX_HEADER_UPLOAD_COUNT + 1)]
+        first, second = (
+            partial(writes[path].client.request, "POST", RECOVERY_REVISIONS_PATH, object)
+            for path in (LOG_SYNC_PATH, LOG_UPLOAD_PATH)
+        )
+        for page in pages[:-1]:
+            await first(page)
+        with expect_refusal(Reason.UPLOAD_LIMIT):
+            await first(pages[-1])
+        await second(pages[-1])
+        await first(pages[-1])
 
 
 @pytest.mark.parametrize("role", list(Role))

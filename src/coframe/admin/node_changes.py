@@ -107,13 +107,14 @@ def store_rotated_authority(pool_directory: Path, root_key_path: Path | None) ->
 
 
 async def _request_target(
-    client: PoolClient, pool_directory: Path, current: NodeSet, target: tuple[NodeAddress, ...]
+    client: PoolClient, pool_directory: Path, current: NodeSet, target: tuple[NodeAddress, ...], is_forced: bool = False
 ) -> NodeSet:
     check_pool_directory(client, pool_directory)
     if len({is_local([address]) for address in target}) > 1:
         hosts = [address.host for address in target]
         raise CoframeError(f"the hosts would be {hosts}, but other machines cannot reach a loopback address")
-    node_set = await client.request("PUT", NODES_PATH, NodeSet, TargetRequest(current.generation, target))
+    path = f"{NODES_PATH}?force=1" if is_forced else NODES_PATH
+    node_set = await client.request("PUT", path, NodeSet, TargetRequest(current.generation, target))
     update_node_sets(pool_directory, node_set)
     return node_set
 
@@ -185,7 +186,11 @@ async def add_nodes(
 
 
 async def remove_nodes(
-    client: PoolClient, pool_directory: Path, node_count: int | None = None, current: NodeSet | None = None
+    client: PoolClient,
+    pool_directory: Path,
+    node_count: int | None = None,
+    current: NodeSet | None = None,
+    is_forced: bool = False,
 ) -> NodeSet:
     """Request that the nodes with the highest indices leave: by default two, or those of an unfinished change.
 
@@ -202,7 +207,7 @@ async def remove_nodes(
     if node_count not in NODE_COUNTS or (node_count >= max(counts) and not is_cancellation):
         raise CoframeError(f"the new node count is {node_count}, expected one of {NODE_COUNTS} below {max(counts)}")
     addresses = (*current.target, *current.nodes[len(current.target) :])
-    return await _request_target(client, pool_directory, current, addresses[:node_count])
+    return await _request_target(client, pool_directory, current, addresses[:node_count], is_forced)
 
 
 def format_host(address: NodeAddress) -> str:
@@ -305,7 +310,12 @@ def write_replacement_node(
 
 
 async def move_node(
-    client: PoolClient, pool_directory: Path, node_index: int, address: NodeAddress, output_directory: Path
+    client: PoolClient,
+    pool_directory: Path,
+    node_index: int,
+    address: NodeAddress,
+    output_directory: Path,
+    is_forced: bool = False,
 ) -> NodeSet:
     """Like ``write_replacement_node``, but the replacement has a new address, which the pool must record."""
     current = (await fetch_node_status(client)).node_set
@@ -314,7 +324,7 @@ async def move_node(
     check_pool_directory(client, pool_directory)
     options = _choose_settings(pool_directory, node_index, await fetch_node_storage(client))
     target = (*current.target[:node_index], address, *current.target[node_index + 1 :])
-    node_set = await _request_target(client, pool_directory, current, target)
+    node_set = await _request_target(client, pool_directory, current, target, is_forced)
     _start_replacement(output_directory)
     retire_certificates(pool_directory, [node_index], client.credentials.directory)
     _write_node(pool_directory, node_set, node_index, options, output_directory)

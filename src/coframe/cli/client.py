@@ -108,7 +108,7 @@ def run_with_client(
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)
 
 
-def _report_unconfirmed_nodes(node_indices: Sequence[int], remaining_s: float) -> None:
+def report_unconfirmed_nodes(node_indices: Sequence[int], remaining_s: float) -> None:
     nodes = f"nodes {list(node_indices)}" if node_indices else "the nodes"
     click.echo(
         f"The change is stored, but {nodes} have not confirmed it. "
@@ -139,7 +139,7 @@ def run_with_log(
             if awaits_sites:
                 click.echo(DURABILITY_MESSAGES[durability].format(directory=directory), err=True)
         if withdraws_keys(result):
-            await wait_for_member_copies(client, _report_unconfirmed_nodes)
+            await wait_for_member_copies(client, report_unconfirmed_nodes)
         return result
 
     return run_with_client(directory, run_operation)

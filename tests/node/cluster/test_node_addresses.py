@@ -11,7 +11,9 @@ from coframe.admin.ports import allocate_loopback_address
 from coframe.client.credentials import CREDENTIALS_FILE_NAME, load_credentials, save_credentials
 from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.protocol.administration import REVOCATIONS_PATH
 from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.nodes import NODE_URLS_PATH, hash_node_urls
 from tests.node.cluster.fault_scenarios import ResizingPool
 from tests.support.pool import PoolFixture
 from tests.support.waiting import wait_until
@@ -43,6 +45,33 @@ async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_los
         assert site.pool.connection.node_urls == urls
         cluster.kill_node(0)
         await resizing.run_round()
+
+
+@pytest.mark.parametrize("remedy", ["start", "force"])
+async def test_move_of_the_last_address_that_a_stopped_site_knows_is_refused(pool_path, remedy):
+    async def get_refusal() -> str:
+        try:
+            await pool.run_command("replace-node", pool_path, 0, "-o", pool_path / "new", "--host", host, *options)
+        except RefusalError as error:
+            return error.message
+        return ""
+
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("running")
+        (stopped,) = await pool.enroll_members("stopped")
+        await pool.administrator.request("POST", REVOCATIONS_PATH, object, ["stopped"])  # No round waits for it.
+        resizing, host, options = ResizingPool(pool, cluster), node_changes.format_host(allocate_loopback_address()), []
+        await resizing._change_node_count(3)
+        await resizing.run_round()
+        await pool.run_command("reinstate", "stopped")
+        assert "none of the addresses that would remain: stopped." in await get_refusal()
+        assert (await node_changes.fetch_node_status(pool.administrator)).node_set.is_stable
+        if remedy == "force":
+            options.append("--force")
+        else:
+            urls = await stopped.request("GET", NODE_URLS_PATH, list[str])
+            await stopped.request("GET", f"{NODE_URLS_PATH}?known={hash_node_urls(urls)}", list[str])
+        assert await get_refusal() == ""
 
 
 @pytest.mark.parametrize(

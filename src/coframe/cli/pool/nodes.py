@@ -308,6 +308,7 @@ def remove_nodes(
     should_wait: bool,
     as_json: bool,
     root_key_path: Path | None = None,
+    is_forced: bool = False,
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
     root_key_path = root_key_path or get_root_key_path(credentials)
@@ -320,7 +321,7 @@ def remove_nodes(
         requested = _find_interrupted_change(status, pool_directory, False, node_count, node_count is None)
         started = await _record_baseline(client, credentials, status)
         if requested is None:
-            requested = await node_changes.remove_nodes(client, pool_directory, node_count, status.node_set)
+            requested = await node_changes.remove_nodes(client, pool_directory, node_count, status.node_set, is_forced)
         else:
             node_changes.update_node_sets(pool_directory, requested)
         started = _record_request(credentials, started, requested)
@@ -378,6 +379,7 @@ def replace_node(
     host: str | None,
     credentials: Path | None,
     root_key_path: Path | None = None,
+    is_forced: bool = False,
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
     root_key_path = root_key_path or get_root_key_path(credentials)
@@ -393,7 +395,9 @@ def replace_node(
         started = await _record_baseline(
             client, credentials, await _fetch_checked_status(client, pool_directory, root_key_path)
         )
-        node_set = await node_changes.move_node(client, pool_directory, node_index, address, output_directory)
+        node_set = await node_changes.move_node(
+            client, pool_directory, node_index, address, output_directory, is_forced
+        )
         _record_request(credentials, started, node_set)
         return node_set
 

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from coframe.admin.key_changes import create_first_root, create_region_keys, fetch_key_status
-from coframe.admin.root_key import get_root_key_path
+from coframe.admin.root_key import get_root_key_path, read_root_key
 from coframe.cli.client import fetch_revision, run_with_client, run_with_log
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
@@ -23,6 +23,7 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError, Unavaila
 from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.releases import RELEASE
+from coframe.protocol.trust import TrustChain
 from coframe.simulation.upgrade import derive_upgrade
 
 
@@ -46,11 +47,12 @@ def upgrade_pool(
     opens_rounds = OLDEST_TRAINABLE_VERSION <= previous.version < FORMAT_VERSION
     is_refused = bool(outdated.nodes or (opens_rounds and outdated.sites)) and not is_forced
     is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
-    if not (is_refused or is_dry_run):  # First, so that the shared key signs no round of the new format.
+    # First, so that the shared key signs no round of the new format.
+    if not is_refused and (opens_rounds or not is_dry_run):
         create_root = partial(create_first_root, root_key_path=key_path)
         keys = run_with_client(credentials, fetch_key_status if opens_rounds else create_root)
-    if is_changed and opens_rounds and keys and keys.chain and keys.chain.key_set.message.region_threshold > 1:
-        _ensure_region_keys(credentials, key_path, is_forced)
+    if opens_rounds and keys and keys.chain and keys.chain.key_set.message.region_threshold > 1:
+        _ensure_region_keys(credentials, key_path, keys.chain, is_forced, is_dry_run)
     try:
         config = _store_upgrade(credentials) if is_changed else previous
     except UnavailableError as error:
@@ -77,10 +79,14 @@ def upgrade_pool(
         click.echo("\n".join(_describe_result(previous, config, outdated) + key_lines))
 
 
-def _ensure_region_keys(credentials: Path, root_key_path: Path, is_forced: bool) -> None:
+def _ensure_region_keys(
+    credentials: Path, root_key_path: Path, chain: TrustChain, is_forced: bool, is_dry_run: bool
+) -> None:
     """Without region keys, each host could compute the audits' seeds alone, as in version 5."""
     cause = f"the region keys need the root key, and {root_key_path} does not exist"
-    if root_key_path.exists():
+    if is_dry_run and (root_key := read_root_key(root_key_path)) is not None:
+        root_key.find_keys(chain)  # Raises for the key of another root.
+    elif root_key_path.exists():
         run_with_client(credentials, partial(create_region_keys, root_key_path=root_key_path))
     elif is_forced:
         click.echo(f"Warning: {cause}. Run `coframe pool rotate-data-key` with the root key to create them.", err=True)

@@ -41,6 +41,9 @@ _POOL_DIRECTORY_ARGUMENT = Argument(["pool_directory"], type=DIRECTORY, help="Th
 _ADMIN_CREDENTIALS_OPTION = Option(
     ["--credentials", "-c"], type=DIRECTORY, help="An administrator's credentials; by default POOL_DIRECTORY/admin."
 )
+_FORCE_ADDRESSES_OPTION = Option(
+    ["--force", "is_forced"], is_flag=True, help="Continue although a stopped site knows no remaining address."
+)
 _WAIT_OPTION = Option(["--wait", "should_wait"], is_flag=True, help="Return only once no change or repair is pending.")
 _ROOT_KEY_OPTION = Option(
     ["--root-key", "root_key_path"],
@@ -130,6 +133,7 @@ _SETUP_COMMANDS = (
         "Shrink a running pool to 5, 3 or 1 nodes, or cancel `add-node`. The nodes with the highest indices leave.",
         _POOL_DIRECTORY_ARGUMENT,
         Option(["--nodes", "node_count"], type=POSITIVE_COUNT, help="The new node count; by default two fewer."),
+        _FORCE_ADDRESSES_OPTION,
         _ROOT_KEY_OPTION,
         _ADMIN_CREDENTIALS_OPTION,
         _WAIT_OPTION,
@@ -143,6 +147,7 @@ _SETUP_COMMANDS = (
         Argument(["node_index"], type=COUNT, help="The index of the node to replace."),
         _OUTPUT_DIRECTORY_OPTION,
         Option(["--host"], metavar="HOST[:PORT]", help="A new address. The pool must be running."),
+        _FORCE_ADDRESSES_OPTION,
         _ROOT_KEY_OPTION,
         _ADMIN_CREDENTIALS_OPTION,
     ),

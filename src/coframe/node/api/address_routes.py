@@ -13,6 +13,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_URLS_PATH, hash_node_urls
 from coframe.protocol.rounds import RoundRecord
+from coframe.replay.names import format_names
 
 ANNOUNCEMENT_DELAY_S = 5.0  # A site whose poll has failed repeats it within 2 s.
 
@@ -48,24 +49,38 @@ def describe_pending_announcement(context: ApiContext) -> str | None:
     return None
 
 
-async def check_sites_can_follow(context: ApiContext, remaining_urls: Collection[str]) -> None:
-    """Raise unless a quorum of sites has seen one of ``remaining_urls``. That a round has opened does not show it."""
+async def check_sites_can_follow(
+    context: ApiContext, current_urls: Collection[str], remaining_urls: Collection[str], is_forced: bool
+) -> None:
+    """Raise unless a quorum of sites has seen one of ``remaining_urls``. That a round has opened does not show it.
+
+    Unless ``is_forced``, also raise if any site would lose the last of ``current_urls`` that it has seen.
+    """
     state = await context.view.refresh()
-    record = state.record
+    record, participants = state.record, set[str]()
     if record is not None and state.head.number > 0 and state.head.round_number <= state.ended_round_number:
-        record = (await context.records.get_ended_round(state, state.head.round_number)).report.record
-    known_urls = _list_announced_urls(context, record)
-    if not set(known_urls).isdisjoint(remaining_urls):
-        return
-    confirmed = await read_known_urls(context.runtime.metadata)
-    follower_count = sum(
-        member.is_active_site and not set(confirmed.get(member.name, ())).isdisjoint(remaining_urls)
-        for member in context.membership.list_members()
-    )
-    if follower_count < (state.record.quorum if state.record else 1):
+        ended = await context.records.get_ended_round(state, state.head.round_number)
+        record, participants = ended.report.record, set(ended.submissions)
+    known_urls, confirmed = _list_announced_urls(context, record), await read_known_urls(context.runtime.metadata)
+    names = [member.name for member in context.membership.list_members() if member.is_active_site]
+    follower_count = sum(not set(confirmed.get(name, ())).isdisjoint(remaining_urls) for name in names)
+    if set(known_urls).isdisjoint(remaining_urls) and follower_count < (state.record.quorum if state.record else 1):
         message = (
             f"the sites know only {', '.join(known_urls)}, and none of these would remain; wait until a round has "
             "published with the current nodes, which needs `pool upgrade` in a pool from 0.1.0"
+        )
+        raise RefusalError(Reason.CONFLICT, message)
+    first_urls = _list_announced_urls(context, None)  # Every invitation has those that still serve.
+
+    def loses_last_url(name: str) -> bool:
+        urls = {*first_urls, *confirmed.get(name, ()), *(known_urls if name in participants else ())}
+        return urls.isdisjoint(remaining_urls) and not urls.isdisjoint(current_urls)
+
+    if not is_forced and (unaware_names := sorted(filter(loses_last_url, names))):
+        message = (
+            f"these sites have confirmed none of the addresses that would remain: {format_names(unaware_names)}. Start "
+            f"or revoke them, or pass --force and have them add one of {', '.join(remaining_urls)} to `node_urls` in "
+            "their credentials.json"
         )
         raise RefusalError(Reason.CONFLICT, message)
 

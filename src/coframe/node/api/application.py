@@ -133,7 +133,9 @@ def create_application(
             await request_slots.wait_for_request_slot()
         call = verify_request(request)
         context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
-        authenticate_caller = partial(context.membership.authenticate_key, call.public_key, route.admits_revoked)
+        authenticate_caller = partial(
+            context.membership.authenticate_key, call.public_key, route.admits_revoked, context.view.outage_count
+        )
         try:
             member = await authenticate_caller()
         except RefusalError as error:

@@ -75,8 +75,11 @@ async def put_target(call: Call, _: Member) -> NodeSet:
             check_cancellation(current, requested, await fetch_local_voter_urls(NodeDirectory(runtime.directory)))
         elif requested.smaller_count < current.smaller_count:  # A removal cannot be cancelled once the nodes drain.
             await runtime.blobs.check_room_for_removal(requested.smaller_count)
-        urls = [format_url(node.host, node.api_port, runtime.settings.tls) for node in request.target]
-        await check_sites_can_follow(call.context, urls)
+        current_urls, urls = (
+            [format_url(node.host, node.api_port, runtime.settings.tls) for node in target]
+            for target in (current.target, request.target)
+        )
+        await check_sites_can_follow(call.context, current_urls, urls, bool(call.get_count("force", 0)))
         await request_node_set(call.context.ledger.log, current, requested)
     return current
 

@@ -1,7 +1,7 @@
 """Endpoints through which members give a recovering pool what it lacks, and the root key's discontinuity."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 
 from msgspec.structs import replace
@@ -20,7 +20,7 @@ from coframe.node.recovery.inputs import (
     adopt_segment,
     store_inputs,
 )
-from coframe.node.recovery.log_state import LogState
+from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogState
 from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, DiscontinuitySigned, RecoveryPlan
 from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.recovery.silence import require_silence
@@ -28,7 +28,7 @@ from coframe.node.recovery.status import read_recovery_status
 from coframe.node.recovery.unlogged_heads import build_sender_record
 from coframe.protocol.api import MAX_PAGE_SIZE
 from coframe.protocol.blobs import BlobRef, describe_blob
-from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.events import Event, EventKind
 from coframe.protocol.members import Member
@@ -50,6 +50,8 @@ from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
 
 MAX_HEADER_PAGE_SIZE = 4 << 20
+MAX_HEADER_UPLOAD_COUNT = 100  # Of one key in one recovery. A request that stores nothing new does not count.
+HEADER_UPLOAD_PREFIX = RECOVERY_PREFIX + "header_uploads/"  # By public key and upload.
 
 
 def admit_upload(call: Call, member: Member | None) -> AbstractAsyncContextManager[None]:
@@ -109,6 +111,15 @@ async def _get_needs(call: Call) -> RecoveryNeeds:
     return (await wait_for_installation(call)).get_needs() or RecoveryNeeds(None, ())
 
 
+async def _build_upload_record(call: Call, record_keys: Iterable[str]) -> dict[str, bytes]:
+    """A revoked node key can sign any number of headers, and each stored upload makes the recovery plan again."""
+    prefix = f"{HEADER_UPLOAD_PREFIX}{call.public_key}/"
+    if len(await call.context.runtime.metadata.list_keys(prefix)) >= MAX_HEADER_UPLOAD_COUNT:
+        message = f"key {call.public_key} has sent {MAX_HEADER_UPLOAD_COUNT} pages of headers, the limit of a recovery"
+        raise RefusalError(Reason.UPLOAD_LIMIT, message)
+    return {prefix + hash_bytes("".join(record_keys).encode()): b"1"}
+
+
 async def upload_headers(call: Call, member: Member) -> None:
     await require_witness(call, member)
     context = call.context
@@ -138,6 +149,7 @@ async def upload_headers(call: Call, member: Member) -> None:
             if sender and not await context.runtime.metadata.get(next(iter(sender))):
                 records |= sender
             if records:
+                records |= await _build_upload_record(call, records)
                 await store_inputs(context.ledger.log, records, head.number if head and is_outdated else None)
 
     await wait_with_interim_replies(call.request, receive_headers())

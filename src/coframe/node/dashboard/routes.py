@@ -183,7 +183,7 @@ class Dashboard:
                 raise RefusalError(Reason.UNAUTHENTICATED, message) from error
         public_key = verify_read_token(token.strip(), self._context.runtime.identity.pool_id, time.time())
         self._context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
-        return await self._context.membership.authenticate_key(public_key)
+        return await self._context.membership.authenticate_key(public_key, outage_count=self._context.view.outage_count)
 
     async def _get_status(self, call: Call, caller: Member) -> PoolStatus:
         status = asyncio.ensure_future(read_pool_status(self._context, self._control, not caller.is_reader))

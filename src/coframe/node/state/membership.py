@@ -1,5 +1,6 @@
 """Enrollment, invitations, key rotation and the lookup of a member by its key."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
@@ -50,6 +51,7 @@ class Membership:
         self._changes = Notifier()
         self.change_count = 0  # Increases with each change of this copy.
         self.reader_write_count = 0
+        self._checked_outage_count, self._check_lock = 0, asyncio.Lock()
         self._lookup_budget = TokenBucket(UNKNOWN_CALLER_LOOKUPS_PER_S, 4 * UNKNOWN_CALLER_LOOKUPS_PER_S)
 
     async def run(self) -> None:
@@ -90,7 +92,13 @@ class Membership:
         readers = [member for member in self._by_name.values() if member.is_reader]
         return sorted(readers, key=lambda member: member.name)
 
-    async def authenticate_key(self, public_key: str, admits_revoked: bool = False) -> Member:
+    async def authenticate_key(self, public_key: str, admits_revoked: bool = False, outage_count: int = 0) -> Member:
+        """``outage_count`` is the ``RoundView``'s. After an outage, reads can succeed before the watch has resumed."""
+        if self._checked_outage_count < outage_count:
+            async with self._check_lock:
+                if self._checked_outage_count < outage_count:
+                    await self.wait_for_stored_members()
+                    self._checked_outage_count = outage_count
         member = self._by_name.get(self._names_by_key.get(public_key, ""))
         if member is None or member.is_revoked or member.public_key != public_key:
             # The copy may lag behind an enrollment on another node, so only the store can justify a refusal.

@@ -11,6 +11,7 @@ from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.ticks import get_tick_delay
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, TICK_S
 from coframe.node.state.ledger import Ledger, RoundState
+from coframe.protocol.administration import MAX_MEMBERSHIP_AGE_S
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MAX_STALL_S
@@ -21,6 +22,7 @@ PING_INTERVAL_S = HEARTBEAT_INTERVAL_S
 PING_TIMEOUT_S = CONTACT_TIMEOUT_S / 2
 RETRY_DELAY_S = TICK_S / 2
 MIN_QUIET_REMAINING_S = 3 * MAX_STALL_S
+MIN_OUTAGE_S = MAX_MEMBERSHIP_AGE_S / 2  # Longer than an election.
 
 
 class RoundView:
@@ -28,6 +30,7 @@ class RoundView:
         self._ledger = ledger
         self.state = state
         self.changes = Notifier()
+        self.outage_count = 0  # Of the ended periods of at least ``MIN_OUTAGE_S`` in which no read succeeded.
         self.round_seen_at = self._contact_at = self._current_at = self._changed_at = time.monotonic()
         self._round_unseen_at = -math.inf  # The round had not opened then.
         self._peer_unseen_at = 0, -math.inf  # A round number, and the latest such time that any peer has reported.
@@ -116,6 +119,7 @@ class RoundView:
         """Return a state that is at least as new as every transition that committed before the call."""
         started_at = time.monotonic()
         self.adopt_state(await self._ledger.get_state())
+        self.outage_count += self.contact_age_s >= MIN_OUTAGE_S
         self._current_at, self._contact_at = max(self._current_at, started_at), time.monotonic()
         return self.state
 
