@@ -27,3 +27,27 @@ The cause names no site. A node's error message may, so it is a separate `detail
 
 Nothing is stored, and no task runs. Sites poll `/v1/progress` in place of `/v1/capacity`, so they send no more requests. An API worker asks its core worker once more in 5 s.
 A node whose core worker does not answer, or whose copy of the state may be outdated, reports no stall; it shows as unavailable, and the other nodes report.
+
+## The states, and their tests on real pools
+
+Each test requires the cause, and then applies the remedy. Without a path, the file is `tests/administration/test_stall_remedies.py`.
+
+| No round | Because | Test |
+|---|---|---|
+| Opens or ends | Nodes wait for an absent node; a recovery waits for sites; a second region is lost | `test_stalled_rounds.py` |
+| | A majority is paused; a majority's core workers are down; the node's own is down or restarts repeatedly | Here |
+| | etcd's quota is full | `node/cluster/test_etcd_quota.py` |
+| | A recovery lacks disk space; the keys require two regions and one is left | `test_command_sequences.py` |
+| | A recovery meets a fork or an unconfirmed revision of an earlier release | `release/test_stored_backups.py` |
+| Opens | Too few organizations; full disks | `test_stalled_rounds.py` |
+| | A pause; retired witnesses; a failing attempt; a lost report or configuration; a damaged record | Here |
+| | A withheld revision | `node/cluster/test_finality.py` |
+| | An unsigned change | `test_signed_administration.py` |
+| | An old format; sites that have not upgraded | `release/test_upgrade.py`, `release/test_stored_backups.py` |
+| Ends | Inputs that cannot be loaded; a clock that stands still; a result that cannot be stored; different results; an unreadable reference delta | Here |
+| | Different verdicts | `test_wrong_node.py` |
+
+Three causes have only the unit tests of `tests/node/test_stalls.py`, or none: an attempt that hangs without an error, deltas without a verdict after the budget, and a failing commit of a round's end.
+An unreadable delta did not produce the second: the nodes refused it at the audit's cutoff, and the round ended.
+
+Writing these tests found [missing and false notices](bugs/missing-stall-notices.md).

@@ -19,9 +19,8 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 - On overloaded cores, six forced elections left a healthy pool almost without a quorum for 24 s. Seen once; only a unit test covers the backoff that followed. The forced election and the stream reset never ran with etcd 3.5.
 - A member that the leader needs still resets its stream if the leader answers no probe, or while a timely node lags.
-- `reconcile --abandon-sites` polls silently if a full disk blocks the step after the discontinuity.
 - Equally slow disks cause five times the traffic between regions. Seen. A region stayed excluded for over 80 s after its links were restored. Seen.
-- With two of three nodes paused, a command fails after 35 s, and names a silent connection instead of the quorum. With a region lost, `pool explain` takes 12 s, and enrolling 1,500 sites 32 s. Seen.
+- With two of three nodes paused, a command fails only after 35 s. With a region lost, `pool explain` takes 12 s, and enrolling 1,500 sites 32 s. Seen.
 - A site once logged "Fatal error on SSL protocol" and "Session is closed", without an effect on its rounds.
 - A removal of nodes cannot be cancelled once they drain. [Its check for room](removal-without-room.md) omits later rounds, nodes that do not answer, and an archive that fails.
 - `replace-node`, killed during its revocation, cannot be repeated with the same output directory.
@@ -36,8 +35,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Access and messages
 
-- A core worker that restarts every few seconds resets its node's overdue time. If all do, no stall is reported.
-- Seen: the `pool status` that ends a recovery after a long sleep still prints "read-only", and points to `log_step_failed`. A rollback before a final rotation left an unused `credentials.next.json` at the site.
+- Seen: a rollback before a final rotation left an unused `credentials.next.json` at the site.
 
 ## Not tried
 

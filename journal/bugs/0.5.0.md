@@ -298,6 +298,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [torch-module-accepts-wrong-actions](torch-module-accepts-wrong-actions.md) |
 | A lead, or a find in or during a fix | fixed | [tuned-export-stays-old](tuned-export-stays-old.md) |
 | A lead, or a find in or during a fix | fixed | [whole-sums-skip-lost-sites](whole-sums-skip-lost-sites.md) |
+| A lead, or a find in or during a fix | fixed | [missing-stall-notices](missing-stall-notices.md) |
 | A lead, or a find in or during a fix | fixed | [links-of-previous-node-set](links-of-previous-node-set.md) |
 | A lead, or a find in or during a fix | fixed | [repeated-plan-names-partner](repeated-plan-names-partner.md) |
 | A lead, or a find in or during a fix | fixed | [corrupt-reference-blocks-round](corrupt-reference-blocks-round.md) |

@@ -5,8 +5,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from coframe.node.health import restarts
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.stalls import STALL_GRACE_S, UNKNOWN_CAUSE, StallFinder
+from coframe.node.settings import CRASH_LOOP_VARIABLE, SHORT_RUN_S
 from coframe.protocol.round_budget import RoundBudget
 
 BUDGET = RoundBudget(600_000, 0, 60_000, 15_000, 15_000)
@@ -54,7 +56,8 @@ async def test_sealed_round_is_overdue_before_its_deadline():
     finder.controller.get_sealing_time = lambda: time.monotonic() - 60
     finder = finder._replace(publisher=Mock(director=Mock(last_error="node 1: no space left")))
     assert (await finder.find_stall()).description == (
-        "Round 7 is overdue to end: the nodes fail to compute or store its result (node 1: no space left)."
+        "Round 7 is overdue to end: the nodes fail to compute or store its result (node 1: no space left). "
+        "Repair the disk, link or node that the nodes' logs name, or run `coframe pool abort`."
     )
 
 
@@ -100,3 +103,27 @@ async def test_opening_is_due_from_the_change_that_shortens_the_interval():
     opener = Opener(Mock(), Mock(watch_settings=watch_settings), view, records, Mock(), Mock(), Mock(), Mock())
     await opener._follow_settings()
     assert await opener.measure_overdue_time() < STALL_GRACE_S
+
+
+@pytest.mark.parametrize("phase", ["ended", "open", "closed"])
+@pytest.mark.parametrize(("uptime_s", "has_stall"), [(1, True), (SHORT_RUN_S, False)])
+async def test_crash_loop_does_not_reset_the_overdue_time(monkeypatch, phase, uptime_s, has_stall):
+    monkeypatch.setenv(CRASH_LOOP_VARIABLE, str(time.monotonic() - 100))
+    monkeypatch.setattr(restarts, "_STARTED_AT", time.monotonic() - uptime_s)
+    finder = build_finder(phase, age_s=800, clock_s=1, overdue_s=100)
+    finder.view.state_age_s = 1
+    if phase == "open":
+        finder.follower.active = None
+    stall = await finder.find_stall()
+    assert (stall is not None and "restarts repeatedly" in stall.cause) == has_stall
+
+
+@pytest.mark.parametrize(
+    ("phase", "age_s", "has_stall"), [("ended", 100, True), ("open", 650, False), ("open", 750, True)]
+)
+async def test_node_with_a_current_view_and_no_heartbeats_reports_only_what_the_schedule_shows(phase, age_s, has_stall):
+    finder = build_finder(phase, age_s, overdue_s=30)
+    finder.follower.active.clock.running_at -= 600
+    finder.view.is_stalled, finder.peers.get_available_nodes = False, dict
+    stall = await finder.find_stall()
+    assert (stall is not None and "reaches no majority" in stall.cause) == has_stall

@@ -36,11 +36,15 @@ T = TypeVar("T")
 ListSigned = Callable[[T], Iterable[Signed[Any] | None]]
 
 
-def _format_causes(errors: Mapping[str, RefusalError]) -> str:
-    """``errors`` is by node URL. Nodes with the same message share one entry."""
+def _format_causes(errors: Mapping[str, RefusalError], get_probe_refusal: Callable[[str], str | None]) -> str:
+    """``errors`` is by node URL. Nodes with the same message share one entry.
+
+    A request waits for a lost quorum without a reply, so only the readiness probe gives that cause.
+    """
     urls_by_message: dict[str, list[str]] = {}
     for url, error in sorted(errors.items()):
-        urls_by_message.setdefault(error.message, []).append(url)
+        message = get_probe_refusal(url) if isinstance(error, StallError) else None
+        urls_by_message.setdefault(message or error.message, []).append(url)
     return "; ".join(f"{', '.join(urls)}: {message}" for message, urls in urls_by_message.items())
 
 
@@ -237,7 +241,7 @@ class Connection(ClientState):
     def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""
         timeout_s = self.options.retry_timeout_s
-        causes = _format_causes(errors)
+        causes = _format_causes(errors, self.monitor.get_probe_refusal)
         if timeout_s is None:
             if duration_s >= FIRST_WARNING_DELAY_S and time.monotonic() - self._warned_at >= WARNING_INTERVAL_S:
                 self._warned_at = time.monotonic()

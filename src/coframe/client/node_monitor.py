@@ -7,14 +7,18 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from http import HTTPStatus
 
 import aiohttp
 
 from coframe.client.http_session import NETWORK_ERRORS, create_session
 from coframe.client.node_distances import NodeDistances
+from coframe.client.replies import decode_reply
 from coframe.concurrency.retries import RetryPolicy
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.releases import RELEASE_HEADER
+from coframe.protocol.rounds import Refusal
 from coframe.protocol.routing import AVOID_NODES_HEADER, CHECKING_NODES_HEADER, parse_node_indices
 
 PROBE_TARGET = "/ready"
@@ -58,6 +62,7 @@ class NodeMonitor:
         self._session: aiohttp.ClientSession | None = None
         self._nodes = [_NodeState(url) for url in identity.node_urls]
         self._node_count = len(self._nodes)
+        self._refusal_messages: dict[str, str] = {}  # By URL, if its last probe was refused.
         self.is_idle = False  # Whether the site waits for a round or trains, so that a late failover costs little.
         self.distances = NodeDistances(self._is_answering, identity.node_urls)
 
@@ -89,6 +94,10 @@ class NodeMonitor:
     def is_suspected(self, node_index: int) -> bool:
         """Return whether the node's last probe failed. Such a node is probed in the background until it is ready."""
         return self._nodes[node_index].is_suspected
+
+    def get_probe_refusal(self, node_url: str) -> str | None:
+        """Return why the node is not ready, if it has refused its last probe."""
+        return self._refusal_messages.get(node_url + PROBE_TARGET)
 
     def is_avoided(self, node_index: int) -> bool:
         """Return whether the pool has just named the node as slow or lost."""
@@ -230,10 +239,15 @@ class NodeMonitor:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(url, allow_redirects=False) as response:
                 self.record_advice(response.headers)
-                await response.read()  # An unread body would close the connection.
-                return response.status
+                content = await response.read()  # An unread body would close the connection.
         except NETWORK_ERRORS:
+            self._refusal_messages.pop(url, None)
             return None
+        self._refusal_messages.pop(url, None)
+        if response.status >= HTTPStatus.BAD_REQUEST:
+            with suppress(RefusalError):
+                self._refusal_messages[url] = decode_reply(response.status, response.headers, content, Refusal).message
+        return response.status
 
     async def _is_answering(self, node_url: str) -> bool:
         return await self._fetch_status(node_url + DISTANCE_TARGET) == 200

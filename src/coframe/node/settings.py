@@ -16,6 +16,8 @@ from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 from coframe.storage.record_file import create_plain_decoder, read_record, write_record
 
 ROLE_CHANGE_VARIABLE = "COFRAME_WORKER_ROLE_CHANGED_AT"
+CRASH_LOOP_VARIABLE = "COFRAME_WORKER_CRASH_LOOP_STARTED_AT"  # Monotonic. Absent unless the last runs were short.
+SHORT_RUN_S = 30.0  # A core worker needs part of this time to notice an overdue round.
 """For a worker: ``time.monotonic()`` when a change of the nodes last restarted its supervisor's workers, or -inf."""
 SETTINGS_FILE_NAME = "node.toml"
 NODE_SET_FILE_NAME = "nodes.json"

@@ -32,6 +32,12 @@ class RecoveryStatus(Struct, frozen=True):
     is_storage_full: bool = False  # The nodes could not store weights or records that the recovery needs.
     lacks_revisions: bool = False  # The log names revisions after ``head_revision``, which no member has supplied.
 
+    @property
+    def is_ending(self) -> bool:
+        """Whether the pool does not serve yet, but waits for no member and no operator."""
+        is_blocked = self.is_storage_full or self.has_fork or self.is_contact_expired or self.needs_administrator
+        return self.state != "serving" and not self.missing_site_count and not is_blocked
+
     def remove_names(self) -> "RecoveryStatus":
         """Return the status for a viewer, without the lists that name a site."""
         lists = [name for name in self.__struct_fields__ if isinstance(getattr(self, name), tuple)]

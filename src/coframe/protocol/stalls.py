@@ -14,6 +14,7 @@ class Stall(Struct, frozen=True):
     overdue_s: int
     cause: str  # It names no site.
     detail: str | None = None  # A node's own error message. It may name a site, so only readers get it.
+    remedy: str | None = None  # Unless ``cause`` or another notice has it.
 
     def remove_detail(self) -> "Stall":
         return replace(self, detail=None)
@@ -21,7 +22,8 @@ class Stall(Struct, frozen=True):
     @property
     def description(self) -> str:
         detail = f" ({self.detail})" if self.detail else ""
-        return f"Round {self.round_number} is overdue to {self.transition}: {self.cause}{detail}."
+        remedy = f" {self.remedy}." if self.remedy else ""
+        return f"Round {self.round_number} is overdue to {self.transition}: {self.cause}{detail}.{remedy}"
 
 
 class PoolProgress(Struct, frozen=True):

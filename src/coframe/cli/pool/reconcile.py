@@ -89,8 +89,7 @@ def reconcile_pool(
                 "and repeat any recent revocation that `coframe pool members` does not show.",
                 err=True,
             )
-            while (await fetch_recovery_status(client)).state == "recovering":
-                await asyncio.sleep(POLL_INTERVAL_S)
+            await wait_for_resumption(client, wait_s)
             await store_log(client, credentials, Role.ADMINISTRATOR)  # The nodes withhold a pending head until then.
             status = await fetch_recovery_status(client)
         if root_key_path.exists():  # One certified node suffices to resume.
@@ -112,6 +111,18 @@ def reconcile_pool(
         click.echo(f"The log's revisions after {status.head_revision} were abandoned.{advice}", err=as_json)
     if is_paused:
         click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
+
+
+async def wait_for_resumption(client: PoolClient, wait_s: float) -> None:
+    """Wait for the steps after a discontinuity. Raise ``CoframeError`` if a full disk blocks one after ``wait_s``."""
+    deadline, notice_at = time.monotonic() + wait_s, time.monotonic() + NOTICE_INTERVAL_S
+    while (status := await fetch_recovery_status(client)).state == "recovering":
+        if status.is_storage_full and time.monotonic() >= deadline:
+            raise CoframeError(f"{describe_recovery(status)} Then repeat this command.")
+        if time.monotonic() >= notice_at:
+            click.echo(describe_recovery(status), err=True)
+            notice_at += NOTICE_INTERVAL_S
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def _send_newest_chain(client: PoolClient, root_key_path: Path) -> None:

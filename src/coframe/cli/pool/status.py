@@ -1,5 +1,7 @@
 """``coframe pool status`` and ``members``."""
 
+import asyncio
+import time
 from pathlib import Path
 
 import click
@@ -8,19 +10,29 @@ from rich.filesize import decimal
 
 from coframe.cli.client import run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import Reason
 from coframe.protocol.regions import describe_regions, describe_round_trips
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.names import format_names
 from coframe.storage.clock import format_time
 
+RECOVERY_END_TIMEOUT_S = 3.0
+POLL_INTERVAL_S = 0.2
+
+
+async def fetch_status(client: PoolClient) -> PoolStatus:
+    """The command's own witness can end a recovery. The nodes then need a moment until they serve."""
+    deadline = time.monotonic() + RECOVERY_END_TIMEOUT_S
+    while (status := await client.request("GET", STATUS_PATH, PoolStatus)).recovery.is_ending:
+        if time.monotonic() >= deadline:
+            break
+        await asyncio.sleep(POLL_INTERVAL_S)
+    return status
+
 
 def show_status(credentials: Path, as_json: bool) -> None:
-    status = run_with_client(
-        credentials,
-        lambda client: client.request("GET", STATUS_PATH, PoolStatus),
-        is_read_only=True,
-    )
+    status = run_with_client(credentials, fetch_status, is_read_only=True)
     if as_json:
         print_json(status)
         return

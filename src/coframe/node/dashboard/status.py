@@ -26,6 +26,7 @@ from coframe.node.keys.member_chains import LATE_CHAIN_NOTICE
 from coframe.node.recovery.status import describe_recovery, read_recovery_status
 from coframe.node.rounds.opener import FIRST_SITES_CAUSE, get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import RoundTimes, Routing, fetch_round_times, fetch_routing
+from coframe.node.rounds.stalls import WORKER_REMEDY
 from coframe.node.state.blocked_openings import describe_blocked_opening
 from coframe.node.state.blocked_publications import describe_blocked_publication
 from coframe.node.state.damaged_records import describe_damage
@@ -71,6 +72,7 @@ from coframe.storage.clock import format_time
 
 HIDDEN_SITES = "sites whose names an administrator can see"
 MIN_REPORTED_SKIP_COUNT = 2  # In a row, as in the alert of deploy/prometheus/alerts.yml.
+RESUME_REMEDY = "`coframe pool resume` opens rounds again."
 SWITCH_WARNING = "When the nodes switch, their workers restart, and the dashboard can be unreachable for a minute."
 # A new connection takes three round trips, which is 0.75 s between the most distant regions.
 LOST_NODE_TIMEOUT_S = 1.0
@@ -276,7 +278,7 @@ async def read_status(
     ]
     progress_notices += _list_key_notices(nodes)
     if is_paused:
-        progress_notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
+        progress_notices.append(f"The pool is paused: no round opens after round {state.round_number}. {RESUME_REMEDY}")
     if (failure := await context.runtime.metadata.find_write_failure()) is not None:
         notices.append(f"The pool is stalled: {failure}.")
     if (damage := await describe_damage(context.runtime.metadata, hides_sites)) is not None:
@@ -318,7 +320,9 @@ async def read_status(
     signing_nodes = [node.index for node in nodes if node.is_available and node.has_certified_key]
     if len(set(node_regions)) > 1:
         failure_limit = min(failure_limit, count_signer_margin(node_regions, signing_nodes))
-    times = await fetch_round_times(control, context.runtime.settings.node_index)
+    times = await fetch_round_times(control, own_index := context.runtime.settings.node_index)
+    if times is None and any(node.index == own_index and node.is_down and not node.is_restarting for node in nodes):
+        notices.append(f"Node {own_index} runs, but its core worker does not answer. {WORKER_REMEDY}.")
     times = times if times is not None and times.round_number == state.round_number else None
     stall = times.stall if times is not None else None
     has_threshold = context.runtime.keys.trust_root.region_threshold > 1

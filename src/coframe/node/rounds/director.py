@@ -201,6 +201,8 @@ class ResultDirector:
             if not self._has_result:
                 logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
             raise
+        if not reply.is_stored:
+            self.last_error = f"node {node_index}: see `result_not_stored` in its log"
         now = time.monotonic()
         vote = Vote(node_index, region, plan_nodes, reply.attempt_number, reply.ending, reply.has_whole_sums)
         self._tally.add_vote(vote, reply.is_stored)

@@ -43,6 +43,7 @@ from coframe.storage.crash_points import CrashPoint, reach_crash_point
 FIRST_SITES_CAUSE = "too few upgraded sites are running to confirm the revision that the earlier release stored"
 RETIRED_WITNESS_CAUSE = "no revision can become final until revoked or reissued sites have stored their replacement"
 WITHHELD_REVISION_CAUSE = "the newest revision is withheld until enough sites have stored the pool's log"
+SMALL_POOL_REMEDY = "Enroll more with `coframe pool enroll`, or lower rounds.quorum with `coframe pool configure`"
 FULL_POOL_REMEDY = "Add disk space, or set storage.archive_url or storage.retention_round_count in each node.toml"
 
 logger = structlog.get_logger()
@@ -132,14 +133,14 @@ class Opener:
             return None
         return compute_opening_delay_s(policy, self._view.round_age_s) if state.opened_at_ms else 0.0
 
-    async def measure_overdue_time(self) -> float:
+    async def measure_overdue_time(self, crash_loop_s: float = 0.0) -> float:
         """Return the seconds since the schedule has allowed the next opening. A new pool first awaits its quorum."""
         if (settings := self._settings) is None or await self.get_opening_delay() != 0:
             return 0.0
         policy, view = (await self._records.get_config(settings.config)).rounds, self._view
         if view.state.round_number == 0 and self._organization_count < policy.quorum:
             return 0.0
-        allowed_s = time.monotonic() - self._allowed_at
+        allowed_s = max(time.monotonic() - self._allowed_at, crash_loop_s)
         return min(allowed_s, view.round_age_s - policy.interval_ms / 1000) if view.state.opened_at_ms else allowed_s
 
     async def is_due(self) -> bool:
@@ -157,7 +158,8 @@ class Opener:
         if self._ledger.log.state.awaits_first_sites:
             return self._report_blocking_cause(FIRST_SITES_CAUSE)
         if self._organization_count < (quorum := config.rounds.quorum):
-            return self._report_blocking_cause(f"fewer organizations than the quorum of {quorum} have a site")
+            cause = f"fewer organizations than the quorum of {quorum} have a site. {SMALL_POOL_REMEDY}"
+            return self._report_blocking_cause(cause)
         if delay_s == 0 and await awaits_retired_witness(self._ledger, self._sites.values()):
             return self._report_blocking_cause(RETIRED_WITNESS_CAUSE)
         available = self._peers.get_available_nodes()

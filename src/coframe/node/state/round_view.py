@@ -113,7 +113,10 @@ class RoundView:
 
     def require_contact(self, max_age_s: float = CONTACT_TIMEOUT_S) -> None:
         if self.contact_age_s >= max_age_s and not self.has_contact:
-            raise UnavailableError(f"this node has not reached a metadata quorum for {self.contact_age_s:.1f} s")
+            raise UnavailableError(
+                f"this node has not reached a metadata quorum for {self.contact_age_s:.1f} s; a majority of the nodes "
+                "must run and reach each other"
+            )
 
     async def refresh(self) -> RoundState:
         """Return a state that is at least as new as every transition that committed before the call."""

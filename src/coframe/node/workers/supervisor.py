@@ -23,7 +23,14 @@ from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.pool_founding import serve_founding
 from coframe.node.rpc import create_session
-from coframe.node.settings import ROLE_CHANGE_VARIABLE, NodeSettings, is_listed, load_settings
+from coframe.node.settings import (
+    CRASH_LOOP_VARIABLE,
+    ROLE_CHANGE_VARIABLE,
+    SHORT_RUN_S,
+    NodeSettings,
+    is_listed,
+    load_settings,
+)
 from coframe.node.start_checks import check_node_files
 from coframe.node.startup import prepare_node_directory
 from coframe.node.state.node_set import START_ID_VARIABLE
@@ -108,12 +115,17 @@ async def _run_worker(
 
 async def supervise_worker(command: list[str], environment: dict[str, str], may_serve: asyncio.Event) -> NoReturn:
     """Restart the worker when it exits or is silent. That is urgent for an API worker, whose connections stay open."""
-    failure_count = silence_count = 0
+    failure_count = silence_count = short_run_count = 0
+    first_short_run_at = 0.0
     initial_timeout_s = SILENCE_TIMEOUT_S if command[0] == API_WORKER_MODULE else LONG_SILENCE_TIMEOUT_S
     while True:
         # If the silence has a cause outside the worker, the timeout soon exceeds its duration.
         timeout_s = initial_timeout_s * 2**silence_count
-        exit_code, duration_s = await _run_worker(command, environment, may_serve, timeout_s)
+        crash_loop = {CRASH_LOOP_VARIABLE: str(first_short_run_at)} if short_run_count > 1 else {}
+        exit_code, duration_s = await _run_worker(command, environment | crash_loop, may_serve, timeout_s)
+        short_run_count = short_run_count + 1 if duration_s < SHORT_RUN_S else 0
+        if short_run_count == 1:
+            first_short_run_at = time.monotonic() - duration_s
         failure_count = 1 if duration_s > STABLE_RUN_S else failure_count + 1
         restart_delay_s = RESTART_POLICY.compute_delay(failure_count)
         if exit_code is None:
