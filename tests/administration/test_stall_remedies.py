@@ -19,6 +19,7 @@ from coframe.storage.crash_points import CRASH_POINT_DIRECTORY_VARIABLE, Injecte
 from coframe.storage.metadata.sqlite import open_database
 from tests.administration.test_stalled_rounds import fetch_status, wait_for_no_stall
 from tests.node.cluster.test_backup import flip_bit
+from tests.node.cluster.test_finality import fetch_dashboard
 from tests.node.cluster.test_record_repair import flip_first_bit, read_records, write_records
 from tests.node.cluster.test_restore import recover_pool, restore_cluster
 from tests.support.pool import PoolFixture
@@ -151,6 +152,10 @@ async def test_crash_loop_retired_witnesses_and_a_pause_are_named(tmp_path):
 
 
 async def test_lost_majority_and_different_results_are_named(tmp_path: Path):
+    async def is_minority_named() -> bool:
+        """The dashboard is node 0's. The administrator's client may use a node without a core worker."""
+        return "overdue to open: node 0 reaches no majority of working nodes. Restart" in await fetch_dashboard(pool)
+
     async with PoolFixture(tmp_path / "pool", 3) as pool:
         await pool.start_nodes()
         await pool.enroll_sites("a")
@@ -165,7 +170,7 @@ async def test_lost_majority_and_different_results_are_named(tmp_path: Path):
 
         async with kill_core_workers(pool, [1, 2]):
             await pool.allow_rounds(2)
-            await wait_for_notice(pool, "overdue to open: node 0 reaches no majority of working nodes. Restart")
+            await wait_until(is_minority_named)
         assert [entry.revision for entry in await pool.run_round(2)] == [2]
 
         (tmp_path / InjectedFault.WRONG_SUM).touch()

@@ -36,15 +36,20 @@ T = TypeVar("T")
 ListSigned = Callable[[T], Iterable[Signed[Any] | None]]
 
 
-def _format_causes(errors: Mapping[str, RefusalError], get_probe_refusal: Callable[[str], str | None]) -> str:
-    """``errors`` is by node URL. Nodes with the same message share one entry.
+def _format_causes(errors: Mapping[str, RefusalError], probe_refusals: Mapping[str, str]) -> str:
+    """Both arguments are by node URL. Nodes with the same message share one entry.
 
     A request waits for a lost quorum without a reply, so only the readiness probe gives that cause.
     """
+    messages = {url: error.message for url, error in errors.items()}
+    messages |= {
+        url: message
+        for url, message in probe_refusals.items()
+        if url not in errors or isinstance(errors[url], StallError)
+    }
     urls_by_message: dict[str, list[str]] = {}
-    for url, error in sorted(errors.items()):
-        message = get_probe_refusal(url) if isinstance(error, StallError) else None
-        urls_by_message.setdefault(message or error.message, []).append(url)
+    for url, message in sorted(messages.items()):
+        urls_by_message.setdefault(message, []).append(url)
     return "; ".join(f"{', '.join(urls)}: {message}" for message, urls in urls_by_message.items())
 
 
@@ -241,7 +246,7 @@ class Connection(ClientState):
     def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""
         timeout_s = self.options.retry_timeout_s
-        causes = _format_causes(errors, self.monitor.get_probe_refusal)
+        causes = _format_causes(errors, self.monitor.get_probe_refusals())
         if timeout_s is None:
             if duration_s >= FIRST_WARNING_DELAY_S and time.monotonic() - self._warned_at >= WARNING_INTERVAL_S:
                 self._warned_at = time.monotonic()

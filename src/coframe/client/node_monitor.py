@@ -95,9 +95,10 @@ class NodeMonitor:
         """Return whether the node's last probe failed. Such a node is probed in the background until it is ready."""
         return self._nodes[node_index].is_suspected
 
-    def get_probe_refusal(self, node_url: str) -> str | None:
-        """Return why the node is not ready, if it has refused its last probe."""
-        return self._refusal_messages.get(node_url + PROBE_TARGET)
+    def get_probe_refusals(self) -> dict[str, str]:
+        """Return by node URL why each node that has refused its last probe is not ready."""
+        messages = {url: self._refusal_messages.get(url + PROBE_TARGET) for url in self.get_node_urls()}
+        return {url: message for url, message in messages.items() if message}
 
     def is_avoided(self, node_index: int) -> bool:
         """Return whether the pool has just named the node as slow or lost."""
