@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from coframe.node.health import restarts
+from coframe.node.rounds import crash_loop
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.stalls import STALL_GRACE_S, UNKNOWN_CAUSE, StallFinder
 from coframe.node.settings import CRASH_LOOP_VARIABLE, SHORT_RUN_S
@@ -109,7 +109,7 @@ async def test_opening_is_due_from_the_change_that_shortens_the_interval():
 @pytest.mark.parametrize(("uptime_s", "has_stall"), [(1, True), (SHORT_RUN_S, False)])
 async def test_crash_loop_does_not_reset_the_overdue_time(monkeypatch, phase, uptime_s, has_stall):
     monkeypatch.setenv(CRASH_LOOP_VARIABLE, str(time.monotonic() - 100))
-    monkeypatch.setattr(restarts, "_STARTED_AT", time.monotonic() - uptime_s)
+    monkeypatch.setattr(crash_loop, "_STARTED_AT", time.monotonic() - uptime_s)
     finder = build_finder(phase, age_s=800, clock_s=1, overdue_s=100)
     finder.view.state_age_s = 1
     if phase == "open":

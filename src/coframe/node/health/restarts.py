@@ -8,7 +8,7 @@ from coframe.concurrency.timing import SLOW_NODE_EXPIRY_S
 from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.control import ControlClient
 from coframe.node.runtime import NodeRuntime
-from coframe.node.settings import CRASH_LOOP_VARIABLE, ROLE_CHANGE_VARIABLE, SHORT_RUN_S
+from coframe.node.settings import ROLE_CHANGE_VARIABLE
 from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set
 from coframe.protocol.encoding import Message
 from coframe.protocol.errors import CoframeError
@@ -25,13 +25,6 @@ class Startup(Message, frozen=True):
 
 def has_started_recently() -> bool:
     return time.monotonic() - _STARTED_AT < STARTUP_DURATION_S
-
-
-def measure_crash_loop() -> float:
-    """Return the seconds for which this worker has restarted repeatedly, or 0 once this run is no longer short."""
-    if CRASH_LOOP_VARIABLE not in os.environ or time.monotonic() - _STARTED_AT >= SHORT_RUN_S:
-        return 0.0
-    return time.monotonic() - float(os.environ[CRASH_LOOP_VARIABLE])
 
 
 async def has_node_started_recently(control: ControlClient, node_index: int, timeout_s: float) -> bool:

@@ -8,10 +8,10 @@ import time
 from typing import NamedTuple
 
 from coframe.concurrency.timing import FAILOVER_S
-from coframe.node.health.restarts import measure_crash_loop
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.controller import Controller
+from coframe.node.rounds.crash_loop import measure_crash_loop
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
