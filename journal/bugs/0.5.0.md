@@ -213,7 +213,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | known 43 | open | [restart-beside-absent-node](../restart-beside-absent-node.md) |
 | known 44 | open | [restart-waits-for-sites](restart-waits-for-sites.md) |
 | known 45 | fixed | [adoption-after-two-restores](adoption-after-two-restores.md) |
-| known 46 | open | [slow-founder](slow-founder.md) |
+| known 46 | fixed | [slow-founder](slow-founder.md) |
 | known 47 | fixed, except while all its nodes are down | [sites-miss-new-addresses](sites-miss-new-addresses.md) |
 | known 48 | fixed in part | [large-budgets](../large-budgets.md) |
 | known 49 | open | [concurrent-working-copies](concurrent-working-copies.md) |

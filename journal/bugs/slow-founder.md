@@ -42,9 +42,28 @@ With 1.2, 3.2, 4 and 8 s for each fsync, the other two nodes were ready after 39
 
 **Test.** `tests/node/cluster/test_slow_founder.py`
 
-**Open.** If the slow node alone has the most recent log, only it can found the cluster, and its own member must import the records. With 2 s for each fsync, the pool recovered after 151 s;
+**Left open then.** If the slow node alone had the most recent log, only it could found the cluster, and its own member had to import the records. With 2 s for each fsync, the pool recovered after 151 s;
 with 4 s, not within 330 s. Nothing is lost, and no older log is used. Moving that node's data to a faster disk should end the wait, but was not run.
-A fix needs a call that passes the records to another founder. The same test file has an expected failure for the selection of the founders.
 
 **A fix that failed.** `--unsafe-no-fsync` for the standalone etcd, which works on a copy. It shortened the 319 s to 59 s. But in the open case, with 3 s and with 4 s, the slow node's new member
 then reached no quorum in 80 s, in every founding. We did not keep an option that would change every recovery and that we had run only on etcd 3.4.23.
+
+## The slow node alone has the most recent log
+
+**IDs:** known 46.
+
+**Fix.** A node that has read and compared its log, and then fails locally to found a cluster, keeps those records and offers them. A healthy node fetches them, and founds without it.
+That needs all nodes to answer, so no survivor's claim is involved, and a healthy majority. The choice of the log is unchanged, and the offer names the log's epoch and position.
+A failed fetch is the founder's own local failure, so the pool falls back to the earlier rule. The replay after a replay's timeout, and no other, runs with `--unsafe-no-fsync`; it works on a copy.
+
+| 4 s for each fsync, by `experiments/slow_founder_disk.py`; one run each | The other two nodes |
+|---|---|
+| The offer alone | The replay had not ended after 200 s, when we stopped it. |
+| Any failing node passes its records on request, and every replay skips its fsyncs | Ready after 65 s |
+| **The offer, and no fsyncs only after a timeout** | Ready after 424 s, with the entry that only the slow node had |
+
+The second is faster, and lost. A node whose log is damaged learns that only as a founder, so with that rule the pool would ask it for ever. It also changes every recovery, with an option that etcd lacks before 3.4.10.
+
+**Cost.** The failing node holds its records in memory while it waits. With 4 s, 300 s of the outage are the first replay's timeout.
+
+**Tests.** In `test_slow_founder.py`, a real node with the only copy of an entry cannot bind its etcd port, and a search covers all failures and offers of 3 and 5 nodes. The former expected failure's status now has the offer.

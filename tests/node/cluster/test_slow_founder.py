@@ -1,22 +1,27 @@
 import asyncio
-from contextlib import nullcontext
+import socket
+from contextlib import nullcontext, suppress
+from itertools import product
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.etcd import extraction, founding
+from coframe.node.etcd import extraction, founding, log_store
 from coframe.node.etcd import member as member_module
 from coframe.node.etcd.founding import Founding, complete_founding
-from coframe.node.etcd.guard import Action, MemberStatus, choose_action, select_founders
+from coframe.node.etcd.guard import Action, MemberStatus, choose_action, select_best_log, select_founders
 from coframe.node.etcd.member import EtcdMember
 from coframe.node.etcd.read_monitor import ReadMonitor
 from coframe.node.etcd.write_ahead_log import FIRST_SEGMENT_NAME, WAL_PATH, LogPosition, encode_segment
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import load_settings
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeSet
 from tests.node.cluster.test_guard import ADDRESSES, build_waiting_status
+from tests.node.cluster.test_recovery import read_everywhere
+from tests.support.clusters import MetadataCluster
 
 
 async def test_a_founder_that_is_too_slow_is_left_out_of_the_next_founding(tmp_path, monkeypatch):
@@ -158,16 +163,60 @@ async def test_a_waiting_member_has_released_its_preallocated_segments(tmp_path)
     assert [path.name for path in wal_directory.iterdir()] == [FIRST_SEGMENT_NAME]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-founder: no other node can use its log")
 def test_a_founding_does_not_need_the_member_of_a_failing_node_with_the_most_recent_log():
     node_set = NodeSet.build_initial(ADDRESSES[:3])
     statuses = [
         build_status_with_log(0),
         build_status_with_log(1),
-        replace(build_status_with_log(2, 8), has_failed=True),
+        replace(build_status_with_log(2, 8), has_failed=True, offers_records=True),
     ]
     (founder,) = (index for index in range(3) if choose_action(index, node_set, statuses).action is Action.FOUND)
     assert select_founders(founder, node_set, statuses) == ("run-0", "run-1", "")
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_exactly_one_node_founds_and_only_an_offer_lets_it_lack_the_most_recent_log(node_count):
+    node_set = NodeSet.build_initial(ADDRESSES[:node_count])
+    failures = [{}, {"has_failed": True}, {"has_failed": True, "offers_records": True}]
+    for cases in product(product((7, 8), failures), repeat=node_count):
+        statuses = [replace(build_status_with_log(index, last), **fields) for index, (last, fields) in enumerate(cases)]
+        actions = [choose_action(index, node_set, statuses).action for index in range(node_count)]
+        founder, source = statuses[actions.index(Action.FOUND)], statuses[select_best_log(node_set, statuses)]
+        assert actions.count(Action.FOUND) == 1 and source.log_position == max(item.log_position for item in statuses)
+        assert founder is source or (source.offers_records and not founder.has_failed)
+
+
+@pytest.mark.slow
+async def test_the_other_nodes_found_with_the_most_recent_log_of_a_node_whose_member_cannot_run(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await cluster.create_record(0, "record", b"value")
+        leader_index = await cluster.find_etcd_leader()
+        others = [index for index in range(3) if index != leader_index]
+        async with cluster.open_store(leader_index) as store:
+            await store.get("record")
+            for index in others:
+                cluster.pause_node(index)
+            with suppress(TimeoutError):  # Only the leader's log has this entry.
+                await asyncio.wait_for(store.transact({}, {"last": b"value"}), 0.3)
+        for index in (leader_index, *others):
+            cluster.kill_node(index)
+        address = load_settings(cluster.get_node_directory(leader_index).path).address
+        with socket.create_server((address.host, address.etcd_peer_port)):
+            cluster.start()
+            await cluster.wait_until_ready(others)
+            await cluster.create_record(others[0], "later", b"value")
+        for key in ("record", "last", "later"):
+            assert await read_everywhere(cluster, key) == {b"value"}
+
+
+async def test_only_the_replay_after_a_timeout_skips_its_fsyncs(tmp_path, monkeypatch):
+    extract = AsyncMock(side_effect=[extraction.ReplayTimeoutError(""), OSError, OSError])
+    monkeypatch.setattr(log_store, "extract_database", extract)
+    logs = log_store.LogStore(NodeDirectory(tmp_path), None)
+    for _ in range(3):
+        with suppress(extraction.ReplayTimeoutError, OSError):
+            await logs.read_content(log_store.StoredLog(1, LogPosition(2, 7), tmp_path))
+    assert [call.args[-1] for call in extract.await_args_list] == [False, True, False]
 
 
 def build_status_with_log(node_index: int, last_index: int = 7):

@@ -6,19 +6,24 @@ from collections import Counter
 from collections.abc import Sequence
 
 from coframe.node.etcd.extraction import REPLAY_TIMEOUT_S
-from coframe.node.etcd.guard import Statuses
+from coframe.node.etcd.guard import MemberStatus, Statuses
 from coframe.node.etcd.log_store import StoredLog
 from coframe.node.etcd.supervisor_calls import (
     EVIDENCE_METHOD,
+    RECORDS_METHOD,
     EvidenceReply,
     EvidenceRequest,
     LogSummary,
+    RecordsReply,
     call_supervisor,
 )
 from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.etcd.write_ahead_log import EMPTY_POSITION
+from coframe.node.state.record_checks import check_records
 from coframe.protocol.errors import CoframeError, IntegrityError
 
 MINORITY_TIMEOUT_S = 10.0  # In addition to the time that the majority has taken.
+RECORDS_TIMEOUT_S = 60.0
 
 
 async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: StoredLog) -> dict[int, EvidenceReply]:
@@ -46,6 +51,17 @@ async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: St
     finally:
         for task in tasks.values():
             task.cancel()
+
+
+async def fetch_offered_records(state: SupervisorState, node_index: int, status: MemberStatus) -> dict[str, bytes]:
+    """An error is a local failure, so that the offering node is the founder again once no healthy majority is left."""
+    request = EvidenceRequest(status.log_epoch or 0, status.log_position or EMPTY_POSITION)
+    url = state.get_supervisor_url(node_index)
+    reply = await call_supervisor(url, state.ssl_context, RECORDS_METHOD, RecordsReply, request, RECORDS_TIMEOUT_S)
+    if reply is None or reply.records is None:
+        raise CoframeError(f"node {node_index} has not returned the records of its log, which is the most recent")
+    await asyncio.to_thread(check_records, reply.records)
+    return reply.records
 
 
 def check_agreement(own: LogSummary, others: Sequence[LogSummary]) -> None:

@@ -40,6 +40,10 @@ ENVIRONMENT_ERROR_PATTERN = re.compile(
 )
 
 
+class ReplayTimeoutError(CoframeError):
+    pass
+
+
 class ExtractedDatabase(NamedTuple):
     revision: int  # etcd's count of successful writes.
     records: dict[str, bytes]  # As they are stored.
@@ -86,7 +90,7 @@ def write_standalone_copy(state_directory: Path, output_directory: Path) -> None
 
 
 async def extract_database(
-    directory: NodeDirectory, settings: NodeSettings, state_directory: Path
+    directory: NodeDirectory, settings: NodeSettings, state_directory: Path, skips_fsyncs: bool = False
 ) -> ExtractedDatabase:
     """``state_directory`` is only read. Raises ``IntegrityError`` if it is unreadable, or crashes etcd."""
     copy_directory = directory.etcd_directory / "extraction"
@@ -95,6 +99,8 @@ async def extract_database(
         with wal.convert_read_errors(state_directory):
             await asyncio.to_thread(write_standalone_copy, state_directory, copy_directory)
         options = build_standalone_options(directory, settings, copy_directory)
+        if skips_fsyncs:  # The copy is deleted afterwards. etcd has this option from 3.4.10 on.
+            options = {**options, "unsafe-no-fsync": "true"}
         async with (
             run_etcd(settings.etcd.executable, options, copy_directory) as process,
             aclosing(EtcdGateway.connect_socket(copy_directory / directory.etcd_member_socket_path.name)) as gateway,
@@ -108,7 +114,7 @@ async def extract_database(
                 return await process.run_while_alive(read_database())
     except TimeoutError:
         # A local failure, so that the next founding prefers an equally recent log of another node.
-        raise CoframeError(
+        raise ReplayTimeoutError(
             f"etcd did not replay {state_directory} in {REPLAY_TIMEOUT_S:g} s; check the speed of this node's disk"
         ) from None
     except EtcdExitError as error:

@@ -47,6 +47,7 @@ class MemberStatus(Message, frozen=True):
     last_epoch: Count | UnsetType = UNSET  # Of the cluster being founded, or else the highest that the node has seen.
     trusts_disk: bool | UnsetType = UNSET
     has_failed: bool | UnsetType = UNSET  # Its last start failed for a local cause, such as a full disk.
+    offers_records: bool | UnsetType = UNSET  # It has read and checked its log, and then failed to found a cluster.
     # Of a member that runs, or that this supervisor has stopped with no later change of the voters in its log.
     voters: VoterView | UnsetType = UNSET
     node_set: NodeSet | UnsetType = UNSET  # Durable on the node.
@@ -69,7 +70,7 @@ Statuses = Sequence[MemberStatus | None]
 class Action(StrEnum):
     WAIT = "wait"
     REJOIN = "rejoin"  # Join the running cluster as a new member.
-    FOUND = "found"  # Start a new cluster with the other nodes, and give it the records of this node's log.
+    FOUND = "found"  # Start a new cluster with the other nodes, and give it the records of the best log.
     COFOUND = "cofound"  # Be a member of the cluster that another node founds.
 
 
@@ -201,18 +202,25 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
         elif log_count == node_set.generation == 0:
             reason += ". A new pool waits for the administrator's first command instead"
         return Decision(Action.WAIT, reason)
-    # Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry.
+    best_index = founder_index = select_best_log(node_set, statuses)
+    healthy = [index for index, status in reachable.items() if status.log_position and not status.has_failed]
+    if reachable[best_index].offers_records and node_set.is_stable and all(statuses) and len(healthy) >= majority:
+        founder_index = healthy[0]
+    reason = f"all members are stopped, and node {best_index} has the most recent log"
+    return Decision(Action.FOUND if node_index == founder_index else Action.WAIT, reason)
+
+
+def select_best_log(node_set: NodeSet, statuses: Statuses) -> int:
+    """Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry."""
     excused = _list_excused_nodes(node_set, statuses)
     ranks = [
         (_rank_log(item), not item.has_failed, -index)
-        for index, item in reachable.items()
-        if item.log_position and index not in excused
+        for index, item in enumerate(statuses)
+        if item and item.log_position and index not in excused
     ]
     # A single node that grows has the only current copy, whatever logs earlier attempts have left on the others.
-    is_leaving_sqlite = node_set.serving_count == 1 < node_set.voter_count and serving[0].log_position == EMPTY_POSITION
-    best_index = 0 if is_leaving_sqlite else -max(ranks)[-1]
-    reason = f"all members are stopped, and node {best_index} has the most recent log"
-    return Decision(Action.FOUND if node_index == best_index else Action.WAIT, reason)
+    has_sqlite = statuses[0] is not None and statuses[0].log_position == EMPTY_POSITION
+    return 0 if has_sqlite and node_set.serving_count == 1 < node_set.voter_count else -max(ranks)[-1]
 
 
 def select_founders(node_index: int, node_set: NodeSet, statuses: Statuses) -> tuple[str, ...]:

@@ -16,7 +16,7 @@ import structlog
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.node.etcd.extraction import extract_database
+from coframe.node.etcd.extraction import ReplayTimeoutError, extract_database
 from coframe.node.etcd.steps import ResizingStep
 from coframe.node.etcd.supervisor_calls import LogSummary
 from coframe.node.etcd.write_ahead_log import (
@@ -155,6 +155,7 @@ class LogStore:
         self._current_path = directory.etcd_state_directory
         self._previous_path = directory.etcd_previous_directory
         self._extraction_lock = asyncio.Lock()
+        self._has_replay_timed_out = False
 
     def read_last_epoch(self) -> int:
         """Return the highest epoch in which this node has started a member."""
@@ -193,7 +194,14 @@ class LogStore:
                 revision, stored = 0, await store.get_prefix("")
         else:
             async with self._extraction_lock:
-                revision, stored = await extract_database(self._directory, self._settings, stored_log.path)
+                skips_fsyncs, self._has_replay_timed_out = self._has_replay_timed_out, False
+                try:
+                    revision, stored = await extract_database(
+                        self._directory, self._settings, stored_log.path, skips_fsyncs
+                    )
+                except ReplayTimeoutError:
+                    self._has_replay_timed_out = True
+                    raise
         records = await asyncio.to_thread(verify_records, stored)
         if (epoch := records.get(EPOCH_KEY, b"0")) != b"%d" % stored_log.epoch:
             raise IntegrityError(f"its records are of epoch {epoch!r}, but {EPOCH_FILE_NAME} has {stored_log.epoch}")

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from coframe.concurrency.retries import RetryPolicy
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.ticks import wait_for_tick
-from coframe.node.etcd.agreement import check_agreement, fetch_evidence
+from coframe.node.etcd.agreement import check_agreement, fetch_evidence, fetch_offered_records
 from coframe.node.etcd.append_queue import drop_duplicate_appends
 from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
@@ -44,6 +44,7 @@ from coframe.node.etcd.guard import (
     is_omitted_from_founding,
     list_founding_members,
     list_omitted_survivors,
+    select_best_log,
     select_founders,
 )
 from coframe.node.etcd.leader_changes import LeaderChanger
@@ -65,10 +66,10 @@ from coframe.node.etcd.read_monitor import ReadMonitor
 from coframe.node.etcd.rejoin import MemberChanges, fetch_cluster_id, fetch_voter_urls
 from coframe.node.etcd.scrubbing import Scrubber
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
-from coframe.node.etcd.supervisor_calls import EvidenceReply, EvidenceRequest, request_verification
+from coframe.node.etcd.supervisor_calls import EvidenceReply, EvidenceRequest, RecordsReply, request_verification
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.etcd.versions import check_cluster_version
-from coframe.node.etcd.write_ahead_log import read_log, write_empty_log
+from coframe.node.etcd.write_ahead_log import EMPTY_POSITION, read_log, write_empty_log
 from coframe.node.ownership import claim_recreated_volume
 from coframe.node.recovery.start import build_recovery_records
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
@@ -131,6 +132,7 @@ class EtcdMember:
         self._best_log: StoredLog | None = None
         self._damaged_log: StoredLog | None = None  # The most recent of all nodes, but of no use.
         self._is_damage_local = False  # That log failed its own checks, and not the comparison with other nodes' logs.
+        self._agreed_records: tuple[tuple[int, int, int], dict[str, bytes]] | None = None  # With their log's rank.
         self._scrubber: Scrubber | None = None
         self._epoch = 0
         self._applied_voters: tuple[VoterView, int] | None = None  # Of the running member, with its Raft index.
@@ -179,6 +181,11 @@ class EtcdMember:
                 log.error("etcd_log_unreadable", error=str(error) or repr(error))
         return EvidenceReply(summary)
 
+    def get_offered_records(self, request: EvidenceRequest) -> RecordsReply:
+        rank, records = self._agreed_records or (None, None)
+        is_offered = self._state.member.offers_records and rank == (request.log_epoch, *request.log_position)
+        return RecordsReply(records if is_offered else None)
+
     async def _find_surviving_voters(self, best_log: StoredLog | None) -> VoterView | UnsetType:
         """A failed founding keeps the log. Until a founding has completed on this node, none has served a write."""
         observed, self._observed_voters = self._observed_voters, None
@@ -198,6 +205,8 @@ class EtcdMember:
         self._logs.release_preallocated_space()
         best_log = self._best_log = await self._logs.find_best_log()
         log_epoch = best_log.epoch if best_log else 0
+        if self._agreed_records is not None and (best_log is None or best_log.rank != self._agreed_records[0]):
+            self._agreed_records = None
         self._state.member = MemberStatus(
             "waiting",
             secrets.token_hex(8),
@@ -206,6 +215,7 @@ class EtcdMember:
             last_epoch=max(log_epoch, self._logs.read_last_epoch()),
             trusts_disk=self._trust_disk,
             has_failed=self._has_failed,
+            offers_records=(self._has_failed and self._agreed_records is not None) or UNSET,
             voters=await self._find_surviving_voters(best_log),
         )
 
@@ -296,7 +306,7 @@ class EtcdMember:
             self._logs.delete_initial_records()
             self._directory.etcd_socket_path.symlink_to(self._directory.etcd_member_socket_path.name)
             self._state.member = MemberStatus("running", self._state.member.run_id, last_epoch=self._epoch or UNSET)
-            self._trust_disk = False
+            self._trust_disk, self._agreed_records = False, None
             self._scrubber = Scrubber(self._state, self._gateway, self._logs.retain_log)
             excluder = VoterExcluder(self._state, self._gateway)
             try:
@@ -315,7 +325,7 @@ class EtcdMember:
 
     async def _read_agreed_records(self, best_log: StoredLog, statuses: Statuses) -> dict[str, bytes]:
         evidence = asyncio.create_task(fetch_evidence(self._state, statuses, best_log))
-        content = None
+        content = self._agreed_records = None
         try:
             content = await read_checked_content(self._logs, best_log)
             replies = await evidence
@@ -331,6 +341,8 @@ class EtcdMember:
             evidence.cancel()
         if len(replies) < (majority := self._state.node_set.smaller_count // 2 + 1):
             raise UnavailableError(f"only nodes {sorted(replies)} compared their logs, expected {majority} nodes")
+        if best_log.position != EMPTY_POSITION:  # The log is etcd's.
+            self._agreed_records = best_log.rank, content.records
         records = build_successor_records(self._state, content.records)
         is_growth = self._state.has_served and best_log.path == self._directory.database_path
         return records if is_growth else records | build_recovery_records(records)
@@ -338,7 +350,12 @@ class EtcdMember:
     async def _prepare_founding(self, statuses: Statuses) -> Founding:
         if self._best_log is None:
             raise UnavailableError("this node has no log from which to found a cluster")
-        records = await self._read_agreed_records(self._best_log, statuses)
+        best_index = select_best_log(self._state.node_set, statuses)
+        if best_index != self._settings.node_index and (source := statuses[best_index]) is not None:
+            records = build_successor_records(self._state, await fetch_offered_records(self._state, best_index, source))
+            records |= build_recovery_records(records)
+        else:
+            records = await self._read_agreed_records(self._best_log, statuses)
 
         def identify_runs(items: Statuses) -> list[tuple[str, str, int] | None]:
             return [(item.run_id, item.state, item.generation) if item else None for item in items]

@@ -22,10 +22,12 @@ from coframe.node.etcd.supervisor_api import OwnCalls, serve_supervisor_api
 from coframe.node.etcd.supervisor_calls import (
     EVIDENCE_METHOD,
     PROBE_METHOD,
+    RECORDS_METHOD,
     TRANSFER_METHOD,
     VERIFY_METHOD,
     EvidenceReply,
     EvidenceRequest,
+    RecordsReply,
     TransferRequest,
     VerifyReply,
 )
@@ -90,6 +92,9 @@ class MetadataReplica:
     async def _handle_evidence(self, body: bytes) -> EvidenceReply:
         return await self._require_member().build_evidence(msgspec.json.decode(body, type=EvidenceRequest))
 
+    async def _handle_records(self, body: bytes) -> RecordsReply:
+        return self._require_member().get_offered_records(msgspec.json.decode(body, type=EvidenceRequest))
+
     async def _handle_transfer(self, body: bytes) -> None:
         await self._require_member().leader_changer.handle_transfer(msgspec.json.decode(body, type=TransferRequest))
 
@@ -98,6 +103,7 @@ class MetadataReplica:
         own_calls: OwnCalls = {
             VERIFY_METHOD: self._handle_verify,
             EVIDENCE_METHOD: self._handle_evidence,
+            RECORDS_METHOD: self._handle_records,
             TRANSFER_METHOD: self._handle_transfer,
             PROBE_METHOD: partial(handle_probe, state),
         }

@@ -23,6 +23,7 @@ from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S, EtcdGateway
 CALL_PATH_PREFIX = "/v3/"
 VERIFY_METHOD = "supervisor/verify"
 EVIDENCE_METHOD = "supervisor/evidence"
+RECORDS_METHOD = "supervisor/records"
 TRANSFER_METHOD = "supervisor/transfer"
 PROBE_METHOD = "supervisor/probe"
 VERIFY_TIMEOUT_S = 60.0
@@ -51,6 +52,10 @@ class LogSummary(msgspec.Struct, frozen=True):
 
 class EvidenceReply(msgspec.Struct, frozen=True):
     summary: LogSummary | None  # None unless the node has an intact log of the requested epoch and position.
+
+
+class RecordsReply(msgspec.Struct, frozen=True):
+    records: dict[str, bytes] | None  # None unless the node offers those of the requested epoch and position.
 
 
 class ProbeRequest(msgspec.Struct, frozen=True):
