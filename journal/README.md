@@ -12,7 +12,7 @@ current workloads.
 |---|---|
 | Bugs | Every bug of [0.5.0](bugs/0.5.0.md) and of [0.3.0](bugs/README.md), with its outcome and its entry, [attempts at other combining rules](combining-attempts.md), [those of format 4](version4-combining.md), [attempts at better detection](detection-attempts.md), [the storage campaigns](storage-campaigns.md), [killed commands](killed-commands.md), [the reports' scripts, run again](case-scripts.md) |
 | The causes of 0.5.0's bugs | [Witnesses as enrollments](witness-enrollments.md), [which blobs are needed](needed-blobs.md), [access during a recovery](recovery-access.md), [forked key sets](forked-key-sets.md), [crowds of sites](crowds-of-sites.md), [sampled logs that change](sampled-logs-that-change.md), [stalled rounds](stalled-rounds.md), [the sites' objections](site-objections.md), [100-round pools](long-runs.md), [attempts at the limits of learning](learning-attempts.md), [two live formats](two-live-formats.md), [the silence before a discontinuity](silence-period.md) |
-| Full size | [Where the time goes](where-the-time-goes.md), [its tables](where-the-time-goes-report.md), [the same after the speed work](closing-at-full-size.md), [its tables](closing-at-full-size-report.md), [slow regions](faults-at-full-size.md) |
+| Full size | [Where the time goes](where-the-time-goes.md), [its tables](where-the-time-goes-report.md), [the same after the speed work](closing-at-full-size.md), [its tables](closing-at-full-size-report.md), [slow regions](faults-at-full-size.md), [the release](release-at-full-size.md) |
 | Slow regions and the closing | [The rules on top of Raft](etcd-rules.md), [congested links](congested-links.md), [the update's download](update-download.md), [sums before the seal](sums-before-the-seal.md), [the standby's takeover](standby-takeover.md), [a checking node's GIL](checking-node-gil.md) |
 | Recovery | [One log and one procedure](pool-log.md), [its quorums](witness-quorums.md), [rollbacks in the simulator](recovery-simulation.md), [what it cannot repair](recovery-limits.md), [founding a pool](pool-founding.md), [a restart beside an absent node](restart-beside-absent-node.md), [four local faults](silent-workers-and-damaged-records.md) |
 | Shared control | [Organizations](organizations.md), [events, readers and approvals](accountability.md) |

@@ -10,7 +10,7 @@
 Comparing with the file's own revision was the other option. It needs a parser for ONNX, and cannot tell a pin or a discontinuity from an old copy.
 
 **Test.** `tests/site/test_export_selection.py::test_old_copy_of_the_directory_exports_no_earlier_revision`. The tester's script exits 0.
-A variant for `tuned_export_path` passed without the fix, because the training suspends that job, so it was not kept.
+A variant for `tuned_export_path` passed without the fix, because the training suspends that job, so it was not kept; the tester's script shows it with `--tuned`.
 
 **Cost.** One request at each start. A site that has missed a revision applies changed settings to its export only when its next round ends.
 With `export_revision = "improving"`, an old copy compares the head with its own older choice, and not with the file.

@@ -39,7 +39,7 @@ def test_waiting_connections_are_accepted_within_few_iterations_unless_the_worke
 
 @pytest.mark.parametrize("fate", ["FIN", "RST", "expired"])
 def test_connections_that_closed_or_expired_in_the_accept_queue_get_no_protocol(fate, monkeypatch):
-    expired_addresses = set()
+    expired_addresses, expiries = set(), []
 
     def get_queue_time(connection):
         return 60.0 if fate == "expired" and connection.getpeername() in expired_addresses else 0.0
@@ -69,12 +69,13 @@ def test_connections_that_closed_or_expired_in_the_accept_queue_get_no_protocol(
             with socket.create_connection(listener.getsockname()) as live:
                 live.sendall(b"ClientHello")
                 live_address = live.getsockname()
-                with accept_in_batches(listener.fileno(), Protocol):
+                with accept_in_batches(listener.fileno(), Protocol, on_expiry=lambda: expiries.append(None)):
                     await asyncio.wait_for(is_accepted.wait(), 60)
         return addresses, live_address
 
     addresses, live_address = uvloop.run(list_accepted_addresses())
     assert addresses == [live_address]
+    assert len(expiries) == len(expired_addresses)
 
 
 def test_closed_connection_without_tls_delivers_its_bytes():

@@ -72,6 +72,24 @@ async def test_request_from_before_a_long_pause_reports_no_stall(contact_age_s, 
     assert report.is_stalled == is_stall_expected
 
 
+@pytest.mark.parametrize(
+    ("expiry_times_s", "is_stall_expected"),
+    [([7, 8, 9, 10], True), ([10, 10, 10], False), ([4, 10], False), ([3, 4, 5, 6], False)],
+)
+async def test_worker_that_keeps_shedding_connections_reports_a_stall(monkeypatch, expiry_times_s, is_stall_expected):
+    """No request shows that those sites wait, so their audits would time out."""
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr("coframe.node.api.transfer_monitor.time", clock)
+    control, view = RecordingControl(), SimpleNamespace(**vars(VIEW), is_past_failover=False)
+    monitor = TransferMonitor(control, SimpleNamespace(node_index=0, node_count=1), 0, PeerHealth(0, 1))
+    for clock.now_s in expiry_times_s:
+        monitor.record_expired_connection()
+    clock.now_s = 10.0
+    async with asyncio.timeout(10):
+        report = await run_until_first(monitor.run(view, lambda: 0), control.reports.get())
+    assert report.is_stalled == is_stall_expected
+
+
 @settings(derandomize=True, deadline=None)
 @given(st.lists(st.tuples(st.integers(0, 30), st.integers(0, 8))))
 def test_overlapping_waits_count_once(intervals):

@@ -32,6 +32,7 @@ def accept_in_batches(
     create_protocol: Callable[[], asyncio.BaseProtocol],
     is_overloaded: Callable[[], bool] = lambda: False,
     has_tls: bool = True,
+    on_expiry: Callable[[], None] = lambda: None,
 ) -> Iterator[None]:
     """Accept from a server's socket beside the server itself, which still handles a lack of file descriptors.
 
@@ -47,9 +48,9 @@ def accept_in_batches(
         with suppress(OSError):
             while accepted_count < batch_size and shed_count < MAX_SHED_COUNT:
                 connection, _address = listener.accept()
-                if has_tls and (
-                    _is_closed_by_peer(connection) or measure_receive_idle_time(connection) > MAX_QUEUE_TIME_S
-                ):
+                if is_expired := has_tls and measure_receive_idle_time(connection) > MAX_QUEUE_TIME_S:
+                    on_expiry()
+                if is_expired or (has_tls and _is_closed_by_peer(connection)):
                     connection.close()
                     shed_count += 1
                 else:

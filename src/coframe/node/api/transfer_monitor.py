@@ -1,6 +1,7 @@
 """Measures how long each site has waited for one API worker, so that the site gets that time back."""
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import Callable, Iterator
@@ -110,6 +111,19 @@ class TransferMonitor:
         self._sites: dict[tuple[str, int], _SiteDelay] = {}
         self._active_sites: dict[tuple[str, int], _SiteDelay] = {}  # Those with a request or a backoff in progress.
         self._round_number = 0
+        self._first_expiry_at = self._last_expiry_at = -math.inf  # Of the present series of expired connections.
+
+    def record_expired_connection(self) -> None:
+        """The worker has closed a connection that it was too busy to accept. Its site is unknown."""
+        now = time.monotonic()
+        if now - self._last_expiry_at > FAILURE_TIMEOUT_S:
+            self._first_expiry_at = now
+        self._last_expiry_at = now
+
+    def _is_shedding_connections(self, now: float) -> bool:
+        """A worker that resumes from a pause closes its whole queue at once, and those sites have left it."""
+        duration_s = self._last_expiry_at - self._first_expiry_at
+        return now - self._last_expiry_at <= FAILURE_TIMEOUT_S and duration_s >= FAILURE_TIMEOUT_S
 
     @contextmanager
     def track_transfer(
@@ -158,7 +172,8 @@ class TransferMonitor:
             self._has_failed |= is_volume_hung
             self.should_shed_sites = is_volume_hung and self._is_avoided()
             # The node's core worker takes silence for a stall, so it also gets the reports of an idle worker.
-            is_active, now = bool(self._active_sites) or self._has_failed, time.monotonic()
+            is_shedding = self._is_shedding_connections(now := time.monotonic())
+            is_active = bool(self._active_sites) or self._has_failed or is_shedding
             active_at = now if is_active or self._health.unreported_suspicions else active_at
             pause_s = QUIET_PAUSE_S if now - active_at > QUIET_AFTER_S and view.is_quiet else 0
             if pause_s and now - reported_at <= pause_s + TICK_S:
@@ -177,7 +192,7 @@ class TransferMonitor:
                 self._collect_delays(),
                 count_payloads(),
                 self._has_failed,
-                is_active and view.is_stalled and not view.is_past_failover,
+                is_active and (is_shedding or view.is_stalled) and not view.is_past_failover,
                 self._run_id,
                 self._round_number,
                 is_volume_hung=is_volume_hung,

@@ -91,7 +91,13 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         try:
             for listener in server.sockets:
                 acceptors.enter_context(
-                    accept_in_batches(listener.fileno(), create_protocol, request_slots.has_waiting_probes, has_tls)
+                    accept_in_batches(
+                        listener.fileno(),
+                        create_protocol,
+                        request_slots.has_waiting_probes,
+                        has_tls,
+                        transfers.record_expired_connection,
+                    )
                 )
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
