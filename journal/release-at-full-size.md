@@ -21,7 +21,7 @@ One run on d548ad6f, with [the headline's links](headline.md#method), five nodes
 | `ack_p99_s` | 4.2 | 4.0 | 25.9 |
 | A first answer's request, median; before | 0.33; 0.22 | 0.48 | 0.68; 0.38 to 0.40 |
 
-The closing is within its earlier range. **The uploads do not compare:** we set `burst` by mistake, so 90% of the sites began within 7 s instead of about 45. One or two nodes also lost over 3 cores to other tenants.
+The closing is within its earlier range. **The uploads do not compare:** we set `burst` by mistake, so 90% of the sites began within about 10 s of its start. In an earlier run they began within 26 to 33 s of the opening. One or two nodes also lost over 3 cores to other tenants.
 The slower answers may be that load, or the regions' keys. The 500-step headline was not repeated.
 
 ## 4,000 sites
