@@ -33,6 +33,8 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | core 10 | fixed | [wrong-heartbeat-crashes-peers](wrong-heartbeat-crashes-peers.md) |
 | core 11 | fixed | [wrong-heartbeat-closes-round](wrong-heartbeat-closes-round.md) |
 | fourth core 1 | fixed | [return-stops-at-intact-rounds](return-stops-at-intact-rounds.md) |
+| fourth core 3 | fixed | [return-stops-at-intact-rounds](return-stops-at-intact-rounds.md) |
+| fourth operator 2 | fixed | [revoked-site-cannot-return-deltas](revoked-site-cannot-return-deltas.md) |
 | operator 1 | fixed | [abandoned-sites-block-rounds](abandoned-sites-block-rounds.md) |
 | operator 2 | fixed | [references-not-repaired](references-not-repaired.md) |
 | operator 3 | fixed | [restore-forks-key-set](restore-forks-key-set.md) |
@@ -319,7 +321,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |
-| A lead, or a find in or during a fix | fixed | [lone-shard-blocks-backup](lone-shard-blocks-backup.md) |
+| fourth core 2 | fixed | [lone-shard-blocks-backup](lone-shard-blocks-backup.md) |
 | A lead, or a find in or during a fix | fixed | [unresolvable-path-counts-as-absence](unresolvable-path-counts-as-absence.md) |
 | A lead, or a find in or during a fix | fixed | [unproven-node-named-as-wrong](unproven-node-named-as-wrong.md) |
 | A lead, or a find in or during a fix | fixed | [refused-round-ends-copies](refused-round-ends-copies.md) |

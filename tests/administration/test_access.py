@@ -152,6 +152,8 @@ def test_signed_endpoint(pool: BlockingPool, keys: dict[str, SigningKey], method
     refused = {name for name, status in statuses.items() if status == 401}
     if path == "/v1/log/entries":  # Any key may return a log that the pool has signed.
         assert refused == {"none"}
+    elif "/lost-blobs" in path:  # A revoked site may return its own deltas.
+        assert refused == {"none", *UNAUTHENTICATED_CALLERS} - {"revoked site"}
     else:
         assert refused == {"none", *UNAUTHENTICATED_CALLERS}
     assert {name for name, status in statuses.items() if status == 403} == MEMBERS - allowed

@@ -148,7 +148,8 @@ def get_expected_reply(route, role, is_enrolled, state):
         return "admitted"
     if not is_enrolled and is_recovery and route in ("PUT /v1/trust", "GET /v1/admin/keys"):
         return "admitted"
-    if not is_enrolled and not (is_recovery and role is Role.SITE and route in WITNESS_ROUTES):
+    admits_revoked_site = "/lost-blobs" in route or (is_recovery and route in WITNESS_ROUTES)
+    if not is_enrolled and not (role is Role.SITE and admits_revoked_site):
         return "unauthenticated"
     if role not in ROLES[route]:
         return "forbidden"

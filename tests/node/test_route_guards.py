@@ -68,7 +68,7 @@ BODILESS_PATHS = {  # They reply at once. The last two read a body only in the s
     "/v1/rounds/{round_number}/lost-blobs/{digest}",
 }
 WRITE_ROUTES = [route for route in ROUTES if route.method != "GET"]
-RESTORE_ROUTES = [route for route in WRITE_ROUTES if route.admits_revoked]
+RESTORE_ROUTES = [route for route in WRITE_ROUTES if route.admits_revoked and "lost-blobs" not in route.path]
 in_each_state = pytest.mark.parametrize("state", ["open_round", "restore", "missing_round", "lost_blob"])
 
 
@@ -308,7 +308,7 @@ async def replace_keys(pool, clients):
     )
 
 
-@pytest.mark.parametrize("state", ["open_round", "lost_blob"])
+@pytest.mark.parametrize("state", ["open_round"])
 async def test_every_write_refuses_a_key_that_is_revoked_during_its_body(tmp_path, state):
     """The uploads of a recovery have the next test."""
     async with start_pool_for_writes(tmp_path, state) as (pool, writes):
@@ -316,9 +316,9 @@ async def test_every_write_refuses_a_key_that_is_revoked_during_its_body(tmp_pat
         assert (statuses, has_changed) == (dict.fromkeys(statuses, 401), False)
 
 
-@pytest.mark.parametrize("state", ["restore", "missing_round"])
+@pytest.mark.parametrize("state", ["restore", "missing_round", "lost_blob"])
 async def test_recovery_takes_the_uploads_of_a_site_that_is_revoked_during_their_bodies(tmp_path, state):
-    """A revoked site may hold the newest revision."""
+    """A revoked site may hold the newest revision, or the only copy of a delta."""
     async with start_pool_for_writes(tmp_path, state) as (pool, writes):
         assert await finish_writes_after(pool, writes, revoke_members) == (
             dict.fromkeys(writes.keys() - BODILESS_PATHS, 200),
@@ -326,7 +326,7 @@ async def test_recovery_takes_the_uploads_of_a_site_that_is_revoked_during_their
         )
 
 
-@pytest.mark.parametrize("state", ["open_round", "lost_blob"])
+@pytest.mark.parametrize("state", ["open_round"])
 async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_path, state):
     """A recovering pool replaces no key."""
     async with start_pool_for_writes(tmp_path, state) as (pool, writes):

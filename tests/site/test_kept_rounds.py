@@ -190,3 +190,15 @@ async def test_lost_blob_of_the_round_that_is_open_at_the_recovery_is_returned_a
     with pytest.raises(asyncio.CancelledError):
         await kept.return_lost_blobs(pool, Mock(changes=changes, get_epoch=lambda: "epoch"))
     assert [call.args[1].rpartition("/")[2] for call in upload.call_args_list] == [blob.digest]
+
+
+@pytest.mark.parametrize(("is_training", "expected_count"), [(True, 1), (False, 0)])
+async def test_only_the_newest_lost_blob_is_returned_during_a_training(kept, monkeypatch, is_training, expected_count):
+    blob = describe_blob(BlobKind.SUBMISSION, ROUND_COUNT, bytes(100))
+    pool = create_pool(monkeypatch, request=lambda *_: [blob])
+    pool.connection.is_uploading, pool.connection.monitor.is_idle = True, is_training
+    monkeypatch.setattr(kept_rounds, "_upload_content", upload := AsyncMock())
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=asyncio.CancelledError))
+    with pytest.raises(asyncio.CancelledError):
+        await kept.return_lost_blobs(pool, Mock(changes=AsyncMock(), get_epoch=lambda: "epoch"))
+    assert upload.call_count == expected_count

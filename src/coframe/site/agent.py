@@ -180,6 +180,7 @@ class SiteAgent:
         self._export_writer = ExportWriter(directory, settings)
         self._revision_jobs = RevisionJobs(self._update_export)
         self._error_count = 0  # Since the last completed round.
+        self._is_blob_search_due = True  # While the key is refused. A restart may have interrupted a search.
         self._has_ended_round = False
         self._is_declining = True  # Until a receipt shows that the present logs and limits permit a delta.
         self._has_clock_error: bool | None = None
@@ -267,7 +268,10 @@ class SiteAgent:
                     )
                     save_notice(self._directory, NoticeKind.KEY, notice)
                     logger.warning("the pool refuses the site's key", path=str(path))
-                await self._wait_after_error(error)
+                    return_blobs = site.kept_rounds.return_blobs_with_refused_key(site.pool, self._is_blob_search_due)
+                    self._is_blob_search_due, _ = await asyncio.gather(return_blobs, self._wait_after_error(error))
+                else:
+                    await self._wait_after_error(error)
                 await site.witness.supply_lock.acquire()  # A revoked site's upload to a recovery may outlast the delay.
 
     async def _connect_site(self, site: SiteClient) -> bool:

@@ -38,6 +38,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 MAX_KEPT_ROUND_COUNT = 128  # 32 hours of default rounds, so a daily backup is within reach.
 MAX_FETCHED_COUNT = 4  # Updates at one round's end, since the disk limit is applied only before the next round.
 MAX_FAILED_ROUND_COUNT = 4  # In one pass over the rounds, since each failure can take REQUEST_TIMEOUT_S.
+MAX_PROBED_ROUND_COUNT = 4  # By a revoked site, at each retry. Its newest rounds may have no saved delta.
 SPARE_DISK_SHARE = 0.25  # Of what max_disk_gb leaves beside a round's files.
 COPY_FILE_NAME = "copy.bin"
 EPOCH_FILE_NAME = "epoch.json"  # The epoch in which the pool had every blob that this site keeps.
@@ -244,7 +245,7 @@ class KeptRounds:
     async def return_lost_blobs(self, client: PoolClient, witness: Witness) -> None:
         """After each recovery, upload the site's payloads and answers that the nodes lack. Runs until it is cancelled.
 
-        No upload starts while ``client`` trains for a round or submits, since it could delay an audit answer.
+        No upload starts while ``client`` submits, and only one while it trains, since it could delay an audit answer.
         """
         path, checked_epoch = self._directory / EPOCH_FILE_NAME, b""
         with suppress(OSError):
@@ -254,11 +255,11 @@ class KeptRounds:
             rounds = await asyncio.to_thread(self._list_rounds)
             async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
                 pool.connection.set_node_urls(client.connection.node_urls)
-                unlisted_rounds = await self._return_rounds(client, pool, rounds)
+                unlisted_rounds = await self._return_rounds(client, pool, rounds, MAX_SEARCH_DELAY_S)
                 for number in unlisted_rounds.intersection(rounds[-1:]):  # Only its report names an open round's blobs.
                     while witness.get_epoch() in (epoch, None) and not await _has_round_ended(pool, number):
                         await asyncio.sleep(POLL_INTERVAL_S)
-                    await self._return_rounds(client, pool, [number])
+                    await self._return_rounds(client, pool, [number], 0.0)
 
         while True:
             await witness.changes.wait_until(
@@ -271,13 +272,30 @@ class KeptRounds:
             with suppress(OSError):
                 await asyncio.to_thread(path.write_bytes, checked_epoch)
 
-    async def _return_rounds(self, client: PoolClient, pool: PoolClient, rounds: list[int]) -> set[int]:
+    async def return_blobs_with_refused_key(self, client: PoolClient, is_search_due: bool) -> bool:
+        """A revoked key sees no new epoch, so a loss in its newest round starts the search. Return if one is due."""
+        rounds = await asyncio.to_thread(self._list_rounds)
+        async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
+            pool.connection.set_node_urls(client.connection.node_urls)
+            with suppress(CoframeError, OSError):
+                for number in reversed(rounds[-MAX_PROBED_ROUND_COUNT:]):
+                    if (blobs := await _fetch_lost_blobs(pool, number)) is not None:
+                        is_search_due = is_search_due or any(await asyncio.to_thread(list, map(self.read_blob, blobs)))
+                        break
+                if is_search_due:
+                    await self._return_rounds(client, pool, rounds, 0.0)
+                return False
+        return is_search_due
+
+    async def _return_rounds(
+        self, client: PoolClient, pool: PoolClient, rounds: list[int], max_delay_s: float
+    ) -> set[int]:
         """Start at the newest round, whose delta the next fill needs. Raise a round's error after the older rounds.
 
         No intact round ends the search: one disk has all of a round that was written while another node was down.
         Return the rounds of which the pool needs nothing, or which have not ended.
         """
-        errors, unlisted_rounds, delay_s = list[CoframeError](), set[int](), 0.0
+        errors, unlisted_rounds, delay_s, is_first = list[CoframeError](), set[int](), 0.0, True
         for number in reversed(rounds):
             try:
                 blobs = await _fetch_lost_blobs(pool, number)
@@ -285,10 +303,12 @@ class KeptRounds:
                     unlisted_rounds.add(number)
                 elif not blobs:
                     await asyncio.sleep(delay_s)
-                delay_s = 0.0 if blobs else min(delay_s + POLL_INTERVAL_S / 2, MAX_SEARCH_DELAY_S)
+                delay_s = 0.0 if blobs else min(delay_s + POLL_INTERVAL_S / 2, max_delay_s)
                 for blob in blobs or ():
-                    while client.connection.is_uploading:
+                    # The next publication needs the first payload, so only a submission delays that.
+                    while client.connection.is_uploading and not (is_first and client.connection.monitor.is_idle):
                         await asyncio.sleep(POLL_INTERVAL_S)
+                    is_first = False
                     if (content := await asyncio.to_thread(self.read_blob, blob)) is not None:
                         await _upload_content(pool, f"{format_lost_blobs_target(number)}/{blob.digest}", content)
                         logger.info("returned a blob that the pool had lost", round=number, size=blob.size)

@@ -9,10 +9,14 @@ import pytest
 
 from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.client.credentials import Credentials
 from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.members import Member
 from coframe.protocol.round_copies import format_lost_blobs_target
 from coframe.protocol.rounds import RoundReport
+from coframe.protocol.signatures import SigningKey
 from coframe.replay.verification import replay_pool
+from coframe.site.client import SiteClient
 from coframe.site.kept_rounds import COPY_FILE_NAME, MAX_FETCHED_COUNT
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, KEPT_ROUNDS_DIRECTORY_NAME
 from coframe.storage.blobs import StorageOptions
@@ -130,6 +134,29 @@ async def test_damaged_copy_and_missing_delta_cost_only_their_rounds(pool_path):
     with pytest.raises(IntegrityError, match=r"round 2.* is missing"):
         await run_replay()
     assert json.loads(await run_replay("--allow-lost-rounds"))["lost_rounds"] == [2]
+
+
+async def test_revoked_and_replaced_keys_return_only_their_own_deltas(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "revoked", "reissued")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_copied_round(pool, 1)
+            await pool.run_command("revoke", "revoked")
+            former_sites = [pool.sites["revoked"], pool.sites["reissued"]]
+            credentials = Credentials(pool.credentials.identity, "reissued", SigningKey.generate())
+            await pool.administrator.put_members([Member("reissued", public_key=credentials.key.public_key)])
+            successor = SiteClient(pool_path.parent / "successor", credentials, former_sites[1].contributor)
+            pool.sites["successor"] = await pool.enter_async_context(successor)
+            await pool.run_round(2, ["a", "successor"])
+            await pool.sites["a"]._copy_download
+        async with restore_cluster(pool, has_kept_rounds=True):
+            await recover_pool(pool, pool.sites)
+            for site in former_sites:
+                assert not await site.kept_rounds.return_blobs_with_refused_key(site.pool, False)
+                assert await site.pool.request("GET", format_lost_blobs_target(2), object) is None
+            await wait_for_deltas(pool, 2, ["a", "successor"])
+            assert (await replay_pool(pool.administrator, 1)).submission_count == 5
 
 
 async def test_single_remaining_shard_blocks_no_backup_export_or_replay(pool_path):

@@ -26,6 +26,8 @@ from coframe.protocol.round_copies import (
     format_copy_target,
     format_lost_blobs_target,
 )
+from coframe.protocol.rounds import Submission
+from coframe.protocol.signatures import verify_message
 from coframe.storage.blobs.presence import has_blob
 
 MAX_UPDATE_BYTES_PER_WEIGHT = 8  # Above the worst case of every codec.
@@ -85,12 +87,22 @@ async def upload_copy(call: Call, member: Member) -> None:
         await wait_with_interim_replies(call.request, receive_copy())
 
 
+async def _is_former_sender(call: Call, submission: Submission) -> bool:
+    """A replaced key must not learn in which rounds its successor has taken part."""
+    with suppress(RefusalError):
+        return bool(verify_message(submission.commitment, call.public_key))
+    holder = await call.context.ledger.get_member(submission.participant)
+    return holder is not None and holder.public_key == call.public_key
+
+
 async def _select_lost_blobs(call: Call, member: Member, digest: str | None = None) -> list[BlobRef] | None:
     context, round_number, state = call.context, call.get_count("round_number"), await call.context.view.refresh()
     if not 1 <= round_number <= state.ended_round_number:
         return None
     ended = await context.records.get_ended_round(state, round_number)
     if (submission := ended.submissions.get(member.name)) is None:
+        return None
+    if member.is_revoked and not await _is_former_sender(call, submission):
         return None
     blobs, expired_round = context.runtime.blobs, int(await context.runtime.metadata.get(EXPIRED_ROUND_KEY) or 0)
     candidates = [blob for blob in submission.list_blobs() if digest in (None, blob.digest)]
@@ -130,6 +142,12 @@ ROUTES = [
     Route("GET", format_copy_target("{round_number}"), SITE_ROLE, get_copy),
     Route("GET", RECOVERY_ROUNDS_PATH, SITE_ROLE, get_missing_round, ANY_STATE, admits_revoked=True),
     Route("PUT", RECOVERY_ROUNDS_PATH + "/{round_number}", SITE_ROLE, upload_copy, ANY_STATE, admits_revoked=True),
-    Route("GET", format_lost_blobs_target("{round_number}"), SITE_ROLE, list_lost_blobs),
-    Route("PUT", format_lost_blobs_target("{round_number}") + "/{digest}", SITE_ROLE, upload_lost_blob),
+    Route("GET", format_lost_blobs_target("{round_number}"), SITE_ROLE, list_lost_blobs, admits_revoked=True),
+    Route(
+        "PUT",
+        format_lost_blobs_target("{round_number}") + "/{digest}",
+        SITE_ROLE,
+        upload_lost_blob,
+        admits_revoked=True,
+    ),
 ]
