@@ -336,3 +336,4 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [later-root-and-trial-key-set](later-root-and-trial-key-set.md) |
 | A lead, or a find in or during a fix | fixed | [interrupted-join-blocks-recovery](interrupted-join-blocks-recovery.md) |
 | A lead, or a find in or during a fix | fixed | [shed-connections-time-out-audits](shed-connections-time-out-audits.md) |
+| fourth operator 1 | open | [restore-loses-newest-round](restore-loses-newest-round.md) |

@@ -24,6 +24,7 @@ from coframe.formats import get_round_format
 from coframe.formats.growth import fit_assets
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome, RoundStatus
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
@@ -100,6 +101,7 @@ class PoolFollower:
         self._warming: asyncio.Task[None] | None = None
         self._blob_upload: asyncio.Task[None] | None = None
         self._copy_download: asyncio.Task[None] | None = None
+        self._applied_updates: dict[BlobRef, Bytes] = {}  # A replica's newest one, until the round's copy has it.
         if options.rank is not None:
             self.pool.connection.select_node(options.rank)
 
@@ -285,13 +287,17 @@ class PoolFollower:
                 self._best_weights_digest = None
                 await asyncio.to_thread(shutil.copy, path.with_name(UNCONVERTED_WEIGHTS_FILE_NAME), path)
 
+    def _is_replica(self) -> bool:
+        return any(map(is_weights_replica, self._roster_entries.values()))
+
     async def _keep_round_copy(self, round_number: int) -> None:
-        if not any(map(is_weights_replica, self._roster_entries.values())):
+        updates, self._applied_updates = self._applied_updates, {}
+        if not self._is_replica():
             return
         if self._copy_download is None or self._copy_download.done():
             # A site that declines its rounds removes nothing before a training.
             await asyncio.to_thread(self.kept_rounds.remove_oldest_rounds, round_number, 0, self.options.max_disk_bytes)
-            self._copy_download = start_task(self.kept_rounds.fetch_copies(self.pool, round_number))
+            self._copy_download = start_task(self.kept_rounds.fetch_copies(self.pool, round_number, updates))
             await asyncio.wait([self._copy_download], timeout=COPY_WAIT_S)
 
     async def _keep_revert_target(self, revision: Revision) -> None:
@@ -425,7 +431,12 @@ class PoolFollower:
     async def _download_update(self, revision: Revision) -> None:
         if revision.update is not None:
             codec = get_round_format(revision.version).combining.update_codec
-            await self.weights.download_update(self.pool, codec, revision.update, revision.weights)
+            record = self.store.state.record
+            is_copied = self._is_replica() and record and record.message.round_number == revision.round_number
+            self._applied_updates, output = {}, bytearray() if is_copied else None
+            await self.weights.download_update(self.pool, codec, revision.update, revision.weights, output)
+            if output is not None:
+                self._applied_updates = {revision.update: output}
 
     def _find_update_chain(self, weights: BlobRef, *newer_revisions: Revision) -> list[Revision]:
         revisions, signed = [*self.chain.recent_revisions, *newer_revisions], self.store.state.record

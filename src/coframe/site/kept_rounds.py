@@ -8,6 +8,7 @@ import asyncio
 import os
 import shutil
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -89,6 +90,10 @@ async def _has_round_ended(pool: PoolClient, round_number: int) -> bool:
         return True  # The pool has lost or abandoned the round.
 
 
+async def _load_update(pool: PoolClient, blob: BlobRef | None, updates: Mapping[BlobRef, Bytes]) -> Bytes:
+    return b"" if blob is None else updates.get(blob) or await pool.download_blob(blob)
+
+
 class KeptRounds:
     def __init__(self, work_directory: Path) -> None:
         self._directory = work_directory / KEPT_ROUNDS_DIRECTORY_NAME
@@ -164,10 +169,13 @@ class KeptRounds:
                 shutil.rmtree(self._get_path(number), ignore_errors=True)
                 del sizes[number]
 
-    async def fetch_copies(self, client: PoolClient, ended_round_number: int) -> None:
+    async def fetch_copies(
+        self, client: PoolClient, ended_round_number: int, updates: Mapping[BlobRef, Bytes] | None = None
+    ) -> None:
         """Download the round's copy, and those of the rounds that the site has just missed or failed to download.
 
         Skipped rounds count toward no limit: any number can end while no site runs, and a recovery stops at a gap.
+        ``updates`` are those that the site has just downloaded.
         """
         has_room = any(number < ended_round_number for number in await asyncio.to_thread(self._list_rounds))
         new_rounds, pending_rounds = await asyncio.to_thread(self._list_missing_copies, ended_round_number)
@@ -182,7 +190,7 @@ class KeptRounds:
                         if (update_budget := update_budget - (sealed.update is not None)) < 0:
                             pending_rounds -= {older for older in new_rounds if older <= number}
                             break
-                        update = await pool.download_blob(sealed.update) if sealed.update else b""
+                        update = await _load_update(pool, sealed.update, updates or {})
                         await asyncio.to_thread(self._write_file, number, COPY_FILE_NAME, encode_copy(sealed, update))
                     pending_rounds.remove(number)
                 except (CoframeError, OSError) as error:  # Nodes of 0.5.0 have no copies.

@@ -93,13 +93,20 @@ class WeightsFile:
         await pool.download_into(weights, self._buffer)
         self.digest = weights.digest
 
-    async def download_update(self, pool: PoolClient, codec: UpdateCodec, update: BlobRef, weights: BlobRef) -> None:
-        """Apply ``update`` in place. Raises ``IntegrityError`` unless the result is ``weights``."""
+    async def download_update(
+        self, pool: PoolClient, codec: UpdateCodec, update: BlobRef, weights: BlobRef, output: bytearray | None = None
+    ) -> None:
+        """Apply ``update`` in place, and store it in the empty ``output``.
+
+        Raises ``IntegrityError`` unless the result is ``weights``.
+        """
         stream = UpdateStream(codec, np.frombuffer(self._buffer, np.int32), update.size)
 
         def apply_chunk(_offset: int, data: bytes) -> None:
             self.digest = None  # A download that fails before its first byte leaves the weights usable.
             stream.apply_bytes(data)
+            if output is not None:
+                output.extend(data)
 
         await pool.download_chunks(update, apply_chunk, is_update=True)
         if (digest := stream.get_digest()) != weights.digest:

@@ -70,8 +70,10 @@ class SharedWeightsFile(WeightsFile):
     async def download_weights(self, pool: PoolClient, weights: BlobRef) -> None:
         await self._adopt_weights(weights, lambda path: pool.download_file(weights, path))
 
-    async def download_update(self, pool: PoolClient, codec: UpdateCodec, update: BlobRef, weights: BlobRef) -> None:
-        content = bytearray()
+    async def download_update(
+        self, pool: PoolClient, codec: UpdateCodec, update: BlobRef, weights: BlobRef, output: bytearray | None = None
+    ) -> None:
+        content = bytearray() if output is None else output
         await pool.download_chunks(update, lambda _, chunk: content.extend(chunk), is_update=True)
         await self._adopt_weights(
             weights, lambda path: asyncio.to_thread(self._apply_update, codec, content, weights, path)

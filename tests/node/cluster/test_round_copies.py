@@ -10,6 +10,8 @@ import pytest
 from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import Credentials
+from coframe.client.transport import PoolClient
+from coframe.protocol.api import RoundOutcome
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.members import Member
 from coframe.protocol.round_copies import format_lost_blobs_target
@@ -77,6 +79,56 @@ async def test_rounds_after_the_backup_replay_after_a_restore(pool_path, node_co
             summary = await replay_pool(pool.administrator, 1)
             assert (summary.round_count, summary.submission_count, summary.lost_rounds) == (5, 13, ())
             assert summary.unchecked == ()
+
+
+async def publish_first_round(pool: PoolFixture) -> RoundOutcome:
+    """Back up the pool, and return once site ``a`` has the outcome of round 1."""
+    await pool.enroll_sites("a")
+    await write_backup(pool.administrator, pool.directory.parent / "backup")
+    await pool.allow_rounds(1)
+    site = pool.sites["a"]
+    submission = await site.prepare_submission(await site.wait_for_round())
+    await site.answer_audit(submission, await site.submit(submission))
+    return await site.wait_for_outcome(1)
+
+
+async def test_copy_needs_no_second_download_of_the_update(pool_path, monkeypatch):
+    async def record_download(client, blob, *arguments, **options):
+        downloaded.append(blob)
+        return await download_chunks(client, blob, *arguments, **options)
+
+    async def has_copy() -> bool:
+        return get_copy_path(pool, "a", 1).exists()
+
+    downloaded, download_chunks = [], PoolClient.download_chunks
+    monkeypatch.setattr(PoolClient, "download_chunks", record_download)
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            outcome = await publish_first_round(pool)
+            await pool.sites["a"].apply_outcome(outcome)
+            await pool.sites["a"].finish_round(outcome)
+            await wait_until(has_copy)
+            assert downloaded.count(outcome.revision.message.update) == 1
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "a")).lost_round_count == 0
+            await wait_for_deltas(pool, 1, "a")
+            assert (await replay_pool(pool.administrator, 1)).round_count == 1
+
+
+class LostRoundError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostRoundError, reason="restore-loses-newest-round: finality awaits no copy")
+async def test_restore_keeps_a_round_that_became_final_just_before_the_loss(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await publish_first_round(pool)
+        async with restore_cluster(pool, has_kept_rounds=True):
+            status = await recover_pool(pool, "a")
+            assert status.head_revision == 1
+            if status.lost_round_count:
+                raise LostRoundError
 
 
 async def test_restore_keeps_the_best_revision_the_events_and_the_open_round(pool_path):
