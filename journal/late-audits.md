@@ -42,5 +42,5 @@ Time cannot tell the two apart. The answer can: only the honest site has one tha
 ## Cost
 
 A timeout costs the site its answers again, uploaded twice, before its next training. It costs two nodes one evaluation each, and the round's base weights in memory meanwhile. A round without an owed audit pays nothing.
-A site gives up after two more openings. It then has an offense, as it does if the retention has deleted the delta.
+A site gives up after two more openings and 180 s. It then has an offense.
 An `audit_timeout` that follows another offense suspends the site for the one round that lists its late audit.

@@ -33,6 +33,9 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | core 10 | fixed | [wrong-heartbeat-crashes-peers](wrong-heartbeat-crashes-peers.md) |
 | core 11 | fixed | [wrong-heartbeat-closes-round](wrong-heartbeat-closes-round.md) |
 | fourth core 1 | fixed | [return-stops-at-intact-rounds](return-stops-at-intact-rounds.md) |
+| fourth operator 3 | fixed | [return-stops-at-intact-rounds](return-stops-at-intact-rounds.md) |
+| fourth core 5 | fixed | [late-audit-keeps-offense](late-audit-keeps-offense.md) |
+| fourth core 6 | fixed | [late-audit-keeps-offense](late-audit-keeps-offense.md) |
 | fourth core 3 | fixed | [return-stops-at-intact-rounds](return-stops-at-intact-rounds.md) |
 | fourth operator 2 | fixed | [revoked-site-cannot-return-deltas](revoked-site-cannot-return-deltas.md) |
 | operator 1 | fixed | [abandoned-sites-block-rounds](abandoned-sites-block-rounds.md) |

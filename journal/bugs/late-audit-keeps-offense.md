@@ -10,11 +10,13 @@
 | A host overwrites the pass before the round closes | The record `late_audits/NAME` was the only copy. | The site keeps both regions' signatures, and signs them into its next commitments. Only a saved delta makes the charge final, and that delta now carries the pass. | Each region refuses a report without the passes that it has signed: a restarted region would disagree with the other, and stop the round. Repeating the audit: the host can overwrite it again. |
 | A growth from three regions to five, then the loss of two of the three | The late challenges need all [region keys](one-host-knows-audit-seeds.md) of their round. The survivor lacked its own, and later regions had none. | A later region gets all keys of an earlier set but one. The regions take turns, a renamed one keeps lacking the same key, and the key set stores the choice. | Giving them every key: one host could compute the seeds. Choosing anew in each key set: a host would collect them all. |
 | The site restarts between its pass and the next report, and the nodes are rolled back | The late answers were only in memory. | They are in `late-audit.json`. | |
+| The site returns after the retention has deleted its delta. A model testing the core saw this and the next case. | The nodes took no blob of an expired round. | They take the payload of an owed audit, until the round's next check. | Retaining it: a site that never returns would keep it for good. |
+| Rounds of 10 s on saturated cores: 4 of 7 late audits were abandoned, and a site was suspended twice. | The site gave up after two openings. | It also waits 180 s, and misses those rounds. | |
 
 The pass stays out of commitments in a pool of one region, where one revoked node key could forge it.
 
 **Tests.** The three former expected failures in `tests/deterministic/test_late_audits.py`, and a test of signatures from one region, another round or another site. `test_region_keys.py` checks the deal.
-`tests/administration/test_late_audit.py` has the restore, the erased record and the restart on real nodes.
+`tests/administration/test_late_audit.py` has the restore, the retention, the erased record and the restart on real nodes.
 
 **Cost.** One request before each transcript. About 430 bytes in up to two commitments after a pass; with open deltas, they show other sites that the audit has passed. One file of the answers' size.
 

@@ -10,17 +10,20 @@ from msgspec.structs import replace
 from coframe.admin.backup import write_backup
 from coframe.audit.prover import Prover
 from coframe.node.runtime import open_metadata
+from coframe.node.settings import NodeOptions
 from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
 from coframe.site.client import SiteClient
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
+from coframe.storage.blobs import StorageOptions
 from tests.administration.test_delta_access import run_replay
 from tests.node.cluster.test_restore import recover_pool, restore_cluster
 from tests.support.blocking_pool import start_pool
 from tests.support.definitions import create_short_definition
 from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("late_audit")
 
@@ -32,15 +35,15 @@ async def delete_late_audit(pool: PoolFixture) -> None:
         assert await store.transact({}, {}, delete_keys=[key])
 
 
-def create_one_node_pool(tmp_path) -> PoolFixture:
+def create_one_node_pool(tmp_path, options: NodeOptions | None = None) -> PoolFixture:
     definition = create_short_definition(1)
     config = replace(definition.config, rounds=replace(definition.config.rounds, challenge_timeout_ms=5000))
-    return PoolFixture(tmp_path / "pool", 1, definition=dataclasses.replace(definition, config=config))
+    return PoolFixture(tmp_path / "pool", 1, options=options, definition=dataclasses.replace(definition, config=config))
 
 
-async def expect_late_audit_in_next_round(pool: PoolFixture) -> None:
-    await pool.run_round(2)
-    (result,) = await pool.administrator.list_results(2, 1)
+async def expect_late_audit_in_next_round(pool: PoolFixture, round_number: int = 2) -> None:
+    await pool.run_round(round_number)
+    (result,) = await pool.administrator.list_results(round_number, 1)
     report = await pool.administrator.download_message(result.message.report, RoundReport)
     assert (report.late_audits, report.standings) == (("late",), {})
 
@@ -124,3 +127,23 @@ async def test_late_audit_returns_the_delta_that_a_restore_has_lost(tmp_path):
             await recover_pool(pool, pool.sites)
             assert (await site.run_round()).verdict.refusal.reason is Reason.AUDIT_TIMEOUT
             await expect_late_audit_in_next_round(pool)
+
+
+async def test_late_audit_returns_the_delta_that_the_retention_has_deleted(tmp_path):
+    async def is_payload_deleted() -> bool:
+        return not list(pool.cluster.get_node_directory(0).blobs_directory.glob(f"pieces-v1/submission/1/{digest}*"))
+
+    async with create_one_node_pool(tmp_path, NodeOptions(storage=StorageOptions(retention_round_count=1))) as pool:
+        await pool.start_nodes()
+        await pool.enroll_sites("late", "timely")
+        site = pool.sites["late"]
+        await pool.allow_rounds(1)
+        await site.submit(submission := await site.prepare_submission(await site.wait_for_round()))
+        digest = submission.commitment.message.payload_hash
+        assert not await is_payload_deleted()
+        await pool.sites["timely"].run_round()
+        await pool.open_round()
+        await pool.run_command("abort")
+        await wait_until(is_payload_deleted)
+        assert (await site.run_round()).verdict.refusal.reason is Reason.AUDIT_TIMEOUT
+        await expect_late_audit_in_next_round(pool, 3)

@@ -35,7 +35,7 @@ def kept(tmp_path):
     ("round_number", "round_size", "max_disk_bytes", "expected"),
     [
         (11, 1000, None, range(1, 11)),
-        (MAX_KEPT_ROUND_COUNT + 3, 1000, None, range(4, 11)),
+        (MAX_KEPT_ROUND_COUNT + 3, 1000, None, range(1, 11)),  # The site was offline.
         (11, 1000, 2 * 1000 + 4 * 250, range(9, 11)),
         (11, 1000, 1500, ()),
         (11, 1 << 60, None, ()),  # The file system has no room for the round.
@@ -202,3 +202,20 @@ async def test_only_the_newest_lost_blob_is_returned_during_a_training(kept, mon
     with pytest.raises(asyncio.CancelledError):
         await kept.return_lost_blobs(pool, Mock(changes=AsyncMock(), get_epoch=lambda: "epoch"))
     assert upload.call_count == expected_count
+
+
+async def test_no_round_is_removed_for_its_age_during_the_search(tmp_path, kept, monkeypatch):
+    def remove_oldest_rounds(*_) -> list:
+        kept.remove_oldest_rounds(MAX_KEPT_ROUND_COUNT + 3, 1000, None)
+        oldest_rounds.append(min(int(path.name) for path in tmp_path.glob(f"{KEPT_ROUNDS_DIRECTORY_NAME}/[0-9]*")))
+        return []
+
+    for round_number in range(ROUND_COUNT + 1, MAX_KEPT_ROUND_COUNT + 3):
+        kept.keep_answer(round_number, 0, bytes(100))
+    oldest_rounds, pool = [], create_pool(monkeypatch, request=remove_oldest_rounds)
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
+    changes = Mock(wait_until=AsyncMock(side_effect=[True, asyncio.CancelledError]))
+    with pytest.raises(asyncio.CancelledError):
+        await kept.return_lost_blobs(pool, Mock(changes=changes, get_epoch=lambda: "epoch"))
+    remove_oldest_rounds()
+    assert oldest_rounds == [1] * (MAX_KEPT_ROUND_COUNT + 2) + [4]

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -62,6 +63,7 @@ __all__ = ["PreparedSubmission", "Round", "SiteClient", "SiteOptions"]
 
 RETRY_INTERVAL_MS = 500  # After a local I/O error, while a delta is pending.
 LATE_ANSWER_RETRY_TIMEOUT_S = 30.0  # After a local I/O error. The site does not train meanwhile.
+MIN_LATE_AUDIT_TIMEOUT_S = 180.0  # For short rounds. The site's next delta would make the offense final.
 DEFERRED_CHECK_TIMEOUT_S = 1.0  # The next round starts the check again.
 
 logger = structlog.get_logger()
@@ -298,7 +300,8 @@ class SiteClient(PoolFollower):
         return has_passed
 
     async def _wait_for_second_opening(self) -> bool:
-        """Return False once two more rounds have opened."""
+        """Return False once two more rounds have opened, and ``MIN_LATE_AUDIT_TIMEOUT_S`` have passed."""
+        deadline = time.monotonic() + MIN_LATE_AUDIT_TIMEOUT_S
         first_number: int | None = None
         round_number = 0
         while first_number is None or round_number < first_number + 2:
@@ -306,7 +309,7 @@ class SiteClient(PoolFollower):
                 round_number = record.message.round_number
                 first_number = first_number or round_number
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
-        return False
+        return await asyncio.sleep(deadline - time.monotonic(), False)
 
     def should_repeat_submission(self, round_number: int) -> bool:
         """Return whether the pool has recovered since the upload began. It may then lack the delta or an answer."""

@@ -98,6 +98,7 @@ class KeptRounds:
     def __init__(self, work_directory: Path) -> None:
         self._directory = work_directory / KEPT_ROUNDS_DIRECTORY_NAME
         self._timed_out_round, self._timed_out_at = 0, 0.0  # Of the last wait for the other sites' copies.
+        self._is_searching = False  # For lost blobs. Meanwhile only the disk limits remove rounds.
 
     def _list_rounds(self) -> list[int]:
         return sorted(int(path.name) for path in self._directory.glob("*") if path.name.isdecimal())
@@ -163,7 +164,9 @@ class KeptRounds:
                 exceeds_limit = max_disk_bytes is not None and (
                     sum(sizes.values()) > SPARE_DISK_SHARE * (max_disk_bytes - reserved_size)
                 )
-                is_old = number <= round_number - MAX_KEPT_ROUND_COUNT
+                # A site that was offline may yet learn of a restore, so its absence makes no round old.
+                is_old = number <= round_number - MAX_KEPT_ROUND_COUNT and len(sizes) >= MAX_KEPT_ROUND_COUNT
+                is_old = is_old and not self._is_searching
                 if not (is_old or exceeds_limit or shutil.disk_usage(self._directory).free < reserved_size):
                     return
                 shutil.rmtree(self._get_path(number), ignore_errors=True)
@@ -275,7 +278,9 @@ class KeptRounds:
             )
             epoch = witness.get_epoch()
             if await asyncio.to_thread(self._list_rounds):
+                self._is_searching = True
                 await retry_operation(partial(upload_blobs, epoch), RETRY_POLICY, (CoframeError, OSError))
+                self._is_searching = False
             checked_epoch = encode_message(epoch)
             with suppress(OSError):
                 await asyncio.to_thread(path.write_bytes, checked_epoch)

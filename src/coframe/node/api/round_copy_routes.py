@@ -109,7 +109,10 @@ async def _select_lost_blobs(call: Call, member: Member, digest: str | None = No
     if round_number <= expired_round:
         reader = ReferenceReader(context.ledger, blobs)
         window = await reader.read_undeleted_window(expired_round, state.ended_round_number)
-        if not (candidates := list(filter(window.is_needed, candidates))):
+        standing = (await context.records.get_standings(state)).get(member.name)
+        # A late audit needs the payload, until the round's next check deletes it again.
+        audited_blob = submission.payload if standing and standing.timeout_round == round_number else None
+        if not (candidates := [blob for blob in candidates if window.is_needed(blob) or blob == audited_blob]):
             return None
 
     async def is_blob_present(blob: BlobRef) -> bool:
