@@ -21,7 +21,8 @@ My first version stalled seed 415: a majority's clocks went back an hour and ret
 
 **Cost.** Two clock reads for each request. A single node whose machine has slept, or a majority whose clocks step forward together by over 10 s, now waits for its sites as after a restart, and after an hour for its administrators.
 
-**Open.** Until its clock is corrected, a resumed node has exactly the state and the inputs that it had at the snapshot, when serving was right. Only asking R sites before every reply would tell the two apart.
+**Open.** Until its clock is corrected, a resumed node has exactly the state and the inputs that it had at the snapshot, when serving was right. Only asking R sites before every reply would tell the two apart. That wait would close it, and was not attempted:
+each read of the head would need a fresh answer of two thirds of the sites, so that no pool could be read, backed up or audited while a third of them is off.
 A hypervisor that sets the guest's clock on resumption leaves no such interval, and NTP one of its polls.
 
 **Test.** In `tests/deterministic/recovery/test_scripted_outages.py`, `test_majority_whose_clocks_show_a_suspension_serves_no_head_before_a_recovery`. `test_nodes_from_memory_snapshots_serve_no_old_head`, in which no clock jumps, is the expected failure. No real VM was tried.

@@ -23,4 +23,8 @@
 At W = 2, a slack needs R = n. Any three of these exclude the fourth: three sites, one absent in a round, one absent in a recovery, and one faulty. R = n was rejected, since the faulty site could then block each restart by staying silent.
 So could one that the administrator has just revoked, which `test_key_that_was_withdrawn_after_the_last_round_never_works_again` forbids. The way out would be a discontinuity, which gives up the same revisions.
 
-**Test.** In `tests/deterministic/recovery/test_scripted_outages.py`, `test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain_at_a_quorum_of_three` forks without the fix. The test without that suffix is the expected failure, at W = 1.
+**So the fork at W = 2 is a choice, and not inherent.** I tried R = n, by setting `MIN_WRITE_QUORUM_WITH_SLACK` to 2. The simulator's case of three sites then no longer forks.
+But all three sites answer at once with probability 0.73 instead of 0.97, and a restore beside one absent or revoked site needs `--abandon-sites`. All four existing cases that I selected for having such a site failed:
+both of the test above, `test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites` and `test_site_takes_part_after_a_recovery_has_abandoned_its_key_rotation`. A stolen key that can block each recovery seemed the worse fault, so the change was undone.
+
+**Test.** In `tests/deterministic/recovery/test_scripted_outages.py`, `test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain_at_a_quorum_of_three` forks without the fix. The expected failures are the same test at a quorum of two, and the one without a suffix, at W = 1.

@@ -716,21 +716,21 @@ class Script(RecoverySchedule):
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
         await self.publish_revisions()
 
-    async def roll_back_one_of_six_sites_with_the_nodes(self) -> None:
-        await self.publish_revisions(tuple(range(6)))
+    async def roll_back_one_of_the_writers_with_the_nodes(self, quorum: int, last_indices: tuple[int, ...]) -> None:
+        await self.publish_revisions(tuple(range(len(self._sites))))
         snapshot, site = take_snapshot(self._pool), self._sites[0]
         log, revision_count = site.log_file.log, len(site.revisions)
-        for other in self._sites[3:]:
+        for other in self._sites[quorum:]:
             other.stop()
-        await self.publish_revisions((0, 1, 2))
+        await self.publish_revisions(tuple(range(quorum)))
         for other in self._sites:
             other.stop()
         site.log_file.log, site.revisions, site.record, site.pending = log, site.revisions[:revision_count], None, None
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
-        for other in (site, *self._sites[3:]):
+        for other in (site, *self._sites[quorum:]):
             other.start()
         await asyncio.sleep(5)
-        await self.publish_revisions((0, 1, 3, 4, 5))
+        await self.publish_revisions(last_indices)
 
     async def resume_from_a_memory_snapshot(self) -> None:
         await self.publish_revisions()
@@ -1004,7 +1004,13 @@ def test_restart_needs_an_administrator_only_after_an_hour(outage_s):
 
 
 def test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain_at_a_quorum_of_three():
-    run_script(Script.roll_back_one_of_six_sites_with_the_nodes, quorum=3, site_count=6)
+    steps = partial(Script.roll_back_one_of_the_writers_with_the_nodes, quorum=3, last_indices=(0, 1, 3, 4, 5))
+    run_script(steps, quorum=3, site_count=6)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="small-pools-have-no-slack: the other holder is not awaited")
+def test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain_at_a_quorum_of_two():
+    run_script(partial(Script.roll_back_one_of_the_writers_with_the_nodes, quorum=2, last_indices=(0, 1, 2)), quorum=2)
 
 
 @pytest.mark.xfail(strict=True, raises=ForkError, reason="small-pools-have-no-slack: it was the only holder")
