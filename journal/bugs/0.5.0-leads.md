@@ -35,6 +35,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Access and messages
 
+- `replay --allow-lost-rounds` fails at [a lost report](later-backup-keeps-lost-report.md), and advises that option. Seen.
 - Seen: a rollback before a final rotation left an unused `credentials.next.json` at the site.
 
 ## Not tried

@@ -250,6 +250,8 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | known 75 | fixed in part | [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
 | known 76 | open | [case-scripts](../case-scripts.md) |
 | known 77 | fixed: each run lists its skips | [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
+| fourth clients 3 | fixed for auditors | [unlisted-reader-reads-reports](unlisted-reader-reads-reports.md) |
+| fourth operator 4 | fixed | [later-backup-keeps-lost-report](later-backup-keeps-lost-report.md) |
 | A lead, or a find in or during a fix | fixed | [restored-disks-serve-abandoned-record](restored-disks-serve-abandoned-record.md) |
 | A lead, or a find in or during a fix | fixed | [key-sets-in-a-recovery](key-sets-in-a-recovery.md) |
 | A lead, or a find in or during a fix | fixed | [abandoned-best-revision-crashes-recovery](abandoned-best-revision-crashes-recovery.md) |

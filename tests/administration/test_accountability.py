@@ -16,13 +16,16 @@ from coframe.node.runtime import open_metadata
 from coframe.node.state.damaged_records import record_damage
 from coframe.node.state.ledger import MEMBER_PREFIX
 from coframe.protocol.blobs import BlobKind
+from coframe.protocol.error_reports import ERROR_REPORTS_PATH, ErrorReport, HeldOutScore
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Standing
+from coframe.protocol.signatures import Signed
 from coframe.site.agent import poll_pool
 from coframe.site.declaration import load_settings
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.readers import load_reader_history
+from coframe.site.revision_jobs import send_error_report
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, read_history
 from tests.administration.test_delta_access import is_readable
 from tests.administration.test_organizations import FULL_WEIGHT_GATES, run_round_without
@@ -183,6 +186,59 @@ def test_site_declines_an_unlisted_reader_which_never_gets_its_earlier_deltas(po
     enroll_member(pool, pool.admin_directory, SITES[0], "--reissue")
     impostor = join_member(pool, SITES[0])
     assert not is_readable(pool, impostor, listed.submissions[0].payload)
+
+
+def test_unlisted_auditor_gets_no_earlier_verdict_or_error_report(pool: BlockingPool) -> None:
+    def send_report(revision: int) -> None:
+        scores, settings = (HeldOutScore(revision, 1 << 15, 1 << 15, 0, 0),), load_settings(directory)
+        pool.run_coroutine(send_error_report(load_credentials(directory), settings, scores, directory))
+
+    def list_reported_revisions(member_directory: Path) -> list[int]:
+        reports = pool.call_api(
+            lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]),
+            load_credentials(member_directory),
+        )
+        return [signed.message.newest_revision for signed in reports]
+
+    def read_page(member_directory: Path, target: str) -> tuple[int, str]:
+        token = pool.run_command("token", member_directory=member_directory).strip()
+        return pool.send_request("GET", f"/dashboard/{target}", f"Bearer {token}")
+
+    directory, _ = [pool.add_site(name) for name in SITES]
+    pool.run_round()
+    apply_readers(pool, "admin")
+    pool.run_round()
+    send_report(1)
+    auditor = pool.add_member("auditor", "--role", "auditor")
+    send_report(2)
+    assert (list_reported_revisions(pool.admin_directory), list_reported_revisions(auditor)) == ([1], [])
+    results = pool.call_api(lambda client: client.list_results(1))
+    assert [is_readable(pool, auditor, signed.message.report) for signed in results] == [True, False]
+    for arguments in (("explain", 2), ("backup", pool.directory / "backup")):
+        with expect_refusal(Reason.FORBIDDEN, "the report of round 2 .* --first-round of at least 4"):
+            pool.run_command(*arguments, member_directory=auditor)
+    for member_directory, is_shown in ((pool.admin_directory, True), (auditor, False)):
+        assert read_page(member_directory, "rounds/2")[0] == (200 if is_shown else 403)
+        assert ("/dashboard/rounds/2" in read_page(member_directory, f"site?name={SITES[0]}")[1]) == is_shown
+    assert read_page(auditor, "sites")[0] == 200
+
+    apply_readers(pool, "admin", "auditor")
+    for _ in range(2):
+        pool.run_round()
+    send_report(4)
+    assert list_reported_revisions(auditor) == [4]
+    assert "/dashboard/rounds/3" in read_page(auditor, f"site?name={SITES[0]}")[1]
+    summary = json.loads(invoke_command("replay", "--credentials", auditor, "--first-round", 4, "--json"))
+    assert summary["round_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unlisted-reader-reads-reports: backups need them")
+def test_unlisted_administrator_gets_no_earlier_verdict(pool: BlockingPool) -> None:
+    pool.add_site(SITES[0])
+    apply_readers(pool, "admin")
+    pool.run_round()
+    (result,) = pool.call_api(lambda client: client.list_results(1))
+    assert not is_readable(pool, pool.add_member("second", "--role", "administrator"), result.message.report)
 
 
 def propose_change(pool: BlockingPool, *arguments: object) -> str:

@@ -8,13 +8,17 @@ import pytest
 from coframe.protocol.api import RosterEntry
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import UnavailableError
-from coframe.protocol.round_copies import SealedRound, format_copy_target, format_lost_blobs_target
+from coframe.protocol.round_copies import (
+    MAX_KEPT_ROUND_COUNT,
+    SealedRound,
+    format_copy_target,
+    format_lost_blobs_target,
+)
 from coframe.site import kept_rounds
 from coframe.site.follower import PoolFollower
 from coframe.site.kept_rounds import (
     COPY_FILE_NAME,
     MAX_FETCHED_COUNT,
-    MAX_KEPT_ROUND_COUNT,
     REPLICA_TIMEOUT_S,
     KeptRounds,
 )

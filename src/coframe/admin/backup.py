@@ -45,6 +45,7 @@ from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
     create_directory,
+    is_path_present,
     lock_file,
     read_message_file,
     write_file_atomically,
@@ -113,7 +114,7 @@ class Backup:
 
     def list_weight_files(self, revision: Revision) -> list[BlobRef]:
         """Return the blobs from which a restore gets the weights of ``revision``."""
-        has_weights = get_blob_path(self.directory, revision.weights).exists()
+        has_weights = is_path_present(get_blob_path(self.directory, revision.weights))
         return [revision.weights] if has_weights else self.list_weight_sources(revision)
 
     def list_required_revisions(self) -> list[Revision]:
@@ -127,7 +128,7 @@ class Backup:
 
     def read_events(self) -> dict[str, list[Event]]:
         """Return the events by metadata key. No signature covers them, and releases before 0.5.0 saved none."""
-        if not (path := self.directory / EVENTS_NAME).exists():
+        if not is_path_present(path := self.directory / EVENTS_NAME):
             return {}
         with path.open("rb") as file:
             return dict(read_event_records(file, path))
@@ -181,7 +182,7 @@ class Backup:
             configs.add(report.record.config)
         for config in configs:
             blobs += [config, *_list_config_blobs(self.directory, config)]
-        return [blob for blob in dict.fromkeys(blobs) if get_blob_path(self.directory, blob).exists()]
+        return [blob for blob in dict.fromkeys(blobs) if is_path_present(get_blob_path(self.directory, blob))]
 
 
 def _list_configs(history: PoolHistory, settings: PoolSettings) -> list[BlobRef]:
@@ -245,6 +246,7 @@ class _BlobCopier:
         self._remaining_scrub_bytes = SCRUB_BYTES
         self.missing_blobs: set[BlobRef] = set()  # Without submissions too.
         self.missing_submission_count = 0
+        self._withheld_reports: dict[BlobRef, RefusalError] = {}
 
     def _has_intact_copy(self, blob: BlobRef, is_sampled: bool) -> bool:
         with suppress(OSError, IntegrityError):
@@ -284,8 +286,10 @@ class _BlobCopier:
         try:
             is_saved = await self._fetch_blob(blob, path)
         except RefusalError as error:
-            is_withheld = error.reason is Reason.FORBIDDEN and blob.kind is BlobKind.SUBMISSION  # From a later reader.
-            if error.reason is not Reason.NOT_FOUND and not is_withheld:
+            is_withheld = error.reason is Reason.FORBIDDEN and blob.round_number > 0  # From a later reader.
+            if is_withheld and blob.kind is BlobKind.RECORD:
+                self._withheld_reports[blob] = error
+            elif error.reason is not Reason.NOT_FOUND and not (is_withheld and blob.kind is BlobKind.SUBMISSION):
                 raise
             is_saved = False
         if not is_saved:
@@ -322,6 +326,8 @@ class _BlobCopier:
     async def save_required_blobs(self, blobs: list[BlobRef]) -> None:
         await self.save_blobs(blobs)
         if lost_blob := next((blob for blob in blobs if blob in self.missing_blobs), None):
+            if lost_blob in self._withheld_reports:
+                raise self._withheld_reports[lost_blob]
             content = "the weights" if lost_blob.kind is BlobKind.REVISION else "a record"
             raise IntegrityError(
                 f"this backup could not be restored, because the pool has lost {content} of round "

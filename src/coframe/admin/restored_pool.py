@@ -35,7 +35,7 @@ from coframe.node.keys.key_files import save_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.node_set_hashes import mark_node_set_absent
 from coframe.node.recovery.event_records import build_event_record, build_gap_record
-from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, HeldChange, build_held_record
+from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, LOST_REPORTS_KEY, HeldChange, build_held_record
 from coframe.node.recovery.restore import build_restore_records
 from coframe.node.settings import SETTINGS_FILE_NAME
 from coframe.node.state import ledger
@@ -160,6 +160,8 @@ def build_initial_records(
     records |= {ledger.MEMBER_KEY_PREFIX + item.public_key: item.name for item in members if item.public_key}
     if expired_round:
         records[EXPIRED_ROUND_KEY] = str(expired_round)
+    if manifest.lost_report_rounds:
+        records[LOST_REPORTS_KEY] = encode_message(manifest.lost_report_rounds).decode()
     if manifest.retention_round_count:
         records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
     other_names = {item.name for item in members if item.role is Role.ADMINISTRATOR} - {administrator.name}

@@ -6,6 +6,7 @@ from coframe.protocol.api import DeltaReader
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.events import has_new_credentials
 from coframe.protocol.members import Member, MemberName, Role
+from coframe.protocol.rounds import RoundReport
 
 READER_HISTORY_PATH = "/v1/readers/history"
 
@@ -42,6 +43,10 @@ class ReaderHistory(Message, frozen=True):
         Of an earlier round it reads no delta if a site sent its own under a list of accepted readers.
         """
         return 1 + max((grant.round_number for grant in self._list_grants(name)), default=0)
+
+
+def has_listed_delta(report: RoundReport) -> bool:
+    return any(item.commitment.message.has_reader_list for item in report.submissions)
 
 
 def find_reader_action(previous: Member | None, member: Member) -> tuple[ReaderAction, Role] | None:

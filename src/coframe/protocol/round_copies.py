@@ -10,6 +10,7 @@ from coframe.protocol.errors import Reason, RefusalError
 
 RECOVERY_ROUNDS_PATH = "/v1/recovery/rounds"
 MAX_SEALED_ROUND_SIZE = 64 << 20  # Encoded. It is a client's limit for a reply.
+MAX_KEPT_ROUND_COUNT = 128  # 32 hours of default rounds, so a daily backup is within reach.
 LENGTH_SIZE = 8
 CIPHERTEXT_PREFIX, CIPHERTEXT_SUFFIX = b'{"ciphertext":"', b'","key_version":'
 MAX_TRAILER_SIZE = 1 << 10  # Of the fields after the ciphertext.

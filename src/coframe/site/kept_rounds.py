@@ -25,6 +25,7 @@ from coframe.protocol.encoding import Bytes, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.pool_log import Epoch
 from coframe.protocol.round_copies import (
+    MAX_KEPT_ROUND_COUNT,
     RECOVERY_ROUNDS_PATH,
     SealedRound,
     encode_copy,
@@ -36,7 +37,6 @@ from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 
-MAX_KEPT_ROUND_COUNT = 128  # 32 hours of default rounds, so a daily backup is within reach.
 MAX_FETCHED_COUNT = 4  # Updates at one round's end, since the disk limit is applied only before the next round.
 MAX_FAILED_ROUND_COUNT = 4  # In one pass over the rounds, since each failure can take REQUEST_TIMEOUT_S.
 MAX_PROBED_ROUND_COUNT = 4  # By a revoked site, at each retry. Its newest rounds may have no saved delta.

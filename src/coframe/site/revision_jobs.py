@@ -8,6 +8,7 @@ from pathlib import Path
 
 import structlog
 
+from coframe.audit.disclosure import DisclosureError
 from coframe.client.credentials import Credentials, load_credentials
 from coframe.client.network_settings import build_client_options
 from coframe.client.transport import PoolClient
@@ -17,8 +18,10 @@ from coframe.protocol.site_errors import assess_scores
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
 from coframe.site.export_files import write_export
+from coframe.site.manifest import read_manifest
 from coframe.site.model_limits import collect_model_limits
 from coframe.site.notices import NoticeKind, save_notice
+from coframe.site.readers import check_readers, fetch_reader_history
 from coframe.site.settings import SiteSettings
 from coframe.site.site_model import SiteModel
 
@@ -85,15 +88,24 @@ class RevisionJobs:
 
 
 async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
-    await send_error_report(load_credentials(model.directory), model.settings, history.scores)
+    await send_error_report(load_credentials(model.directory), model.settings, history.scores, model.directory)
 
 
-async def send_error_report(credentials: Credentials, settings: SiteSettings, scores: tuple[HeldOutScore, ...]) -> None:
+async def send_error_report(
+    credentials: Credentials, settings: SiteSettings, scores: tuple[HeldOutScore, ...], directory: Path | None = None
+) -> None:
     """Use a client of its own, whose failures do not move the round's requests to another node."""
     sender = credentials.identity.pool_id, credentials.name, credentials.key.public_key
     report = ErrorReport(*sender, scores, limits=collect_model_limits(settings))
     options = build_client_options(settings.network, credentials.identity, REPORT_TIMEOUT_S)
     async with PoolClient(credentials, options) as pool:
+        if (accepted := settings.disclosure.readers) is not None:
+            grant_times_ms = read_manifest(directory).reader_grant_times_ms if directory else {}
+            try:
+                check_readers(await fetch_reader_history(pool), accepted, grant_times_ms)
+            except DisclosureError as error:
+                logger.info("the error report is not sent", cause=str(error))
+                return
         await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))
 
 

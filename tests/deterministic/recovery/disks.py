@@ -94,6 +94,7 @@ def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> d
         members=decode_records(ledger.MEMBER_PREFIX, Member),
         settings=decode_message(records[ledger.SETTINGS_KEY], PoolSettings),
         retention_round_count=0,
+        lost_report_rounds=(),
         log=(log := LogSegment(sign_message(head), tuple(chain))),
     )
     report = decode_message(pool.disks.contents[results[-1].report], RoundReport) if results else None

@@ -234,6 +234,7 @@ async def test_retention_that_starts_at_a_lost_report_blocks_no_restore_or_backu
             (path,) = pool_path.glob(f"node-0/data/blobs/pieces-v1/record/*/{report.digest}*")
             path.unlink()
             await write_backup(pool.administrator, tmp_path / "backup")
+        pool.remove_kept_rounds()  # The site would return the report.
         source = copy_pool_directory(pool, tmp_path / "source", retention_round_count=2)
         restore_pool(Backup(tmp_path / "backup"), source, restored_path := pool_path.with_name("restored"))
         async with LocalCluster(restored_path):

@@ -233,6 +233,28 @@ async def test_single_remaining_shard_blocks_no_backup_export_or_replay(pool_pat
             await pool.run_command("export", pool_path.parent / "bundle", "--allow-lost-rounds")
 
 
+@pytest.mark.parametrize("last_round", [4, 5])
+async def test_sites_return_the_rounds_whose_reports_the_backup_lacks(pool_path, last_round):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path) as cluster:
+            await pool.enroll_sites("a", "b")
+            for round_number in range(1, 5):
+                await run_copied_round(pool, round_number)
+            for result in (await list_results(pool))[1:3]:
+                for path in cluster.get_node_directory(0).blobs_directory.rglob(f"*{result.report.digest}*"):
+                    path.unlink()
+            manifest, _ = await write_backup(pool.administrator, pool_path.parent / "backup")
+            assert manifest.lost_report_rounds == (2, 3)
+            if last_round == 5:
+                await run_copied_round(pool, 5)
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "ab")).lost_round_count == 0
+            for result in await list_results(pool):
+                await pool.administrator.download_blob(result.report)
+            await wait_for_deltas(pool, last_round, "ab")
+            assert (await replay_pool(pool.administrator, 1)).submission_count == 2 * last_round
+
+
 async def test_rounds_that_end_while_no_site_runs_leave_no_gap(pool_path):
     async with PoolFixture(pool_path, 1) as pool:
         async with LocalCluster(pool_path):

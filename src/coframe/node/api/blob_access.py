@@ -44,6 +44,8 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
         raise RefusalError(Reason.FORBIDDEN, message)
     # A node with stalled metadata still reaches the other nodes' blobs, and may have missed a revocation.
     if member.is_reader and (await context.membership.fetch_current_member(member)).is_reader:
+        if blob.round_number > 0 and member.role is Role.AUDITOR:
+            await _authorize_report(context, state, member, blob)
         if blob.round_number > 0 and await _may_be_submitted(context, state, blob):
             await context.delta_reads.require_accepted_reader(state, member, blob.round_number)
             await context.delta_reads.record_read(member, blob.round_number)
@@ -67,6 +69,13 @@ async def authorize_secret(context: ApiContext, round_number: int) -> None:
     if not (is_final or await wait_for_final_end(context.ledger.log, context.runtime.keys, round_number)):
         message = f"the secret of round {round_number} is withheld until enough sites have stored the pool log"
         raise RefusalError(Reason.SECRET_WITHHELD, message)
+
+
+async def _authorize_report(context: ApiContext, state: RoundState, member: Member, blob: BlobRef) -> None:
+    is_report = blob.digest == (await context.ledger.get_result(blob.round_number)).report.digest
+    if is_report and blob.round_number < await context.delta_reads.fetch_first_report_round(member):
+        ended = await context.records.get_ended_round(state, blob.round_number)
+        await context.delta_reads.require_readable_report(member, ended.report)
 
 
 async def _may_be_submitted(context: ApiContext, state: RoundState, blob: BlobRef) -> bool:

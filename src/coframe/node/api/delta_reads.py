@@ -13,8 +13,9 @@ from coframe.protocol.api import DeltaReader
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.events import Event, EventKind
-from coframe.protocol.members import Member
-from coframe.protocol.readers import ReaderHistory
+from coframe.protocol.members import Member, Role
+from coframe.protocol.readers import ReaderHistory, has_listed_delta
+from coframe.protocol.rounds import RoundReport
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 
@@ -61,6 +62,20 @@ class DeltaReads:
                 Reason.FORBIDDEN,
                 f"{reader.name!r} is a reader from round {first_round} on, and round {round_number} uses an earlier "
                 "delta of a site that lists the readers that it accepts; start at a later round with --first-round",
+            )
+
+    async def fetch_first_report_round(self, member: Member) -> int:
+        """Return the round before which a site's list of readers hides reports. An administrator backs all up."""
+        return (await self._fetch_changes()).get_first_round(member.name) if member.role is Role.AUDITOR else 1
+
+    async def require_readable_report(self, reader: Member, report: RoundReport) -> None:
+        first_round, round_number = await self.fetch_first_report_round(reader), report.record.round_number
+        if round_number < first_round and has_listed_delta(report):
+            raise RefusalError(
+                Reason.FORBIDDEN,
+                f"{reader.name!r} is a reader from round {first_round} on, and the report of round {round_number} has "
+                "the verdict of a site that lists the readers that it accepts; a replay also reads the previous "
+                f"report, so give it a --first-round of at least {first_round + 1}",
             )
 
     async def _has_earlier_listed_delta(self, state: RoundState, round_number: int, first_round: int) -> bool:

@@ -34,18 +34,29 @@ async def put_error_report(call: Call, member: Member) -> None:
             return
 
 
-async def read_error_reports(context: ApiContext, site: str | None = None) -> list[Signed[ErrorReport]]:
-    """Return the report of ``site``, or with None those of all sites."""
-    metadata = context.runtime.metadata
+async def _find_first_readable_revision(context: ApiContext, reader: Member | None) -> int:
+    """A site with a list of readers checks it before each report, which does not cover a later auditor."""
+    if reader is None or (first_round := await context.delta_reads.fetch_first_report_round(reader)) == 1:
+        return 0
+    round_number = min(first_round - 1, (await context.view.refresh()).ended_round_number)
+    return 1 + ((await context.ledger.get_result(round_number)).head_revision if round_number else 0)
+
+
+async def read_error_reports(
+    context: ApiContext, site: str | None = None, reader: Member | None = None
+) -> list[Signed[ErrorReport]]:
+    """Return the report of ``site``, or with None those of all sites, without those that ``reader`` may not read."""
+    metadata, first_revision = context.runtime.metadata, await _find_first_readable_revision(context, reader)
     if site is None:
         values: Iterable[bytes | None] = (await metadata.get_prefix(ERROR_REPORT_PREFIX)).values()
     else:
         values = [await metadata.get(ERROR_REPORT_PREFIX + site)]
-    return [decode_message(value, Signed[ErrorReport]) for value in values if value is not None]
+    reports = (decode_message(value, Signed[ErrorReport]) for value in values if value is not None)
+    return [signed for signed in reports if signed.message.newest_revision >= first_revision]
 
 
-async def list_error_reports(call: Call, _: Member) -> list[Signed[ErrorReport]]:
-    return await read_error_reports(call.context)
+async def list_error_reports(call: Call, member: Member) -> list[Signed[ErrorReport]]:
+    return await read_error_reports(call.context, reader=member)
 
 
 ROUTES = [

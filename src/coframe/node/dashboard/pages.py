@@ -178,8 +178,9 @@ class Pages:
         search: str,
         order: str,
         errors: Sequence[SiteError] = (),
+        first_round: int = 1,
     ) -> str:
-        totals, order = self._index.get_site_totals(), order if order in SITE_ORDERS else "refused"
+        totals, order = self._index.get_site_totals(first_round), order if order in SITE_ORDERS else "refused"
         for item in open_round.contributions:
             if (total := totals.get(item.site, SiteTotals())).last_round != open_round.number:  # It may have ended.
                 totals[item.site] = total.add_contribution(open_round.number, item)
@@ -200,10 +201,13 @@ class Pages:
             unreported_sites=_list_unreported_sites((member for member, _ in sites), errors),
         )
 
-    def render_site(self, member: MemberStatus, open_round: OpenRound, errors: Sequence[SiteError] = ()) -> str:
-        history = self._index.get_site_history(member.name)
+    def render_site(
+        self, member: MemberStatus, open_round: OpenRound, errors: Sequence[SiteError] = (), first_round: int = 1
+    ) -> str:
+        history = self._index.get_site_history(member.name, first_round)
         history.update((open_round.number, item) for item in open_round.contributions if item.site == member.name)
-        items = history.items()
+        items, hidden_round = history.items(), self._index.get_last_hidden_round(first_round)
+        summaries = [item for item in self._index.list_summaries() if item.round > hidden_round]
         increases = {
             "1-step": [(number, item.one_step_increase) for number, item in items],
             "5-step": [(number, item.five_step_increase) for number, item in items],
@@ -217,9 +221,7 @@ class Pages:
             "site.html",
             member=member,
             history=history,
-            missed_ranges=_list_missed_ranges(self._index.list_summaries(), history)
-            if member.state != "invited" or history
-            else [],
+            missed_ranges=_list_missed_ranges(summaries, history) if member.state != "invited" or history else [],
             last_ended_round=open_round.number - 1,
             charts=site_charts,
             errors=errors,

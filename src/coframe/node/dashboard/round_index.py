@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from coframe.protocol.errors import UnavailableError
+from coframe.protocol.readers import has_listed_delta
 from coframe.protocol.rounds import RefusedAttempt, RoundReport
 from coframe.protocol.status import RoundSummary
 from coframe.replay.contributions import Contribution, assign_attempts, list_contributions
@@ -30,6 +31,7 @@ _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS rounds (round INTEGER PRIMARY KEY, summary BLOB);
+CREATE TABLE IF NOT EXISTS unlisted_rounds (round INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS openings (round INTEGER PRIMARY KEY, opened_at_ms INTEGER);
 CREATE TABLE IF NOT EXISTS contributions (
     round INTEGER, site TEXT, is_accepted INTEGER, is_damped INTEGER, reason TEXT, contribution BLOB,
@@ -50,6 +52,8 @@ CREATE TRIGGER IF NOT EXISTS count_deletion AFTER DELETE ON contributions BEGIN
         refused_count = refused_count - 1 + old.is_accepted WHERE site = old.site;
 END;
 """
+# The newest round before a reader's first one in which a site may have listed its readers, or 0.
+_LAST_HIDDEN_ROUND = "SELECT coalesce(max(round), 0) FROM rounds WHERE round < ? AND round NOT IN unlisted_rounds"
 
 
 class SiteTotals(NamedTuple):
@@ -85,6 +89,9 @@ class RoundIndex:
         summary = msgspec.msgpack.encode(summarize_round(report, contributions))
         with self._connect() as connection, connection:
             if connection.execute("INSERT OR IGNORE INTO rounds VALUES (?, ?)", (round_number, summary)).rowcount:
+                if not has_listed_delta(report):
+                    connection.execute("INSERT OR IGNORE INTO unlisted_rounds VALUES (?)", (round_number,))
+                    connection.execute("DELETE FROM unlisted_rounds WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
                 # A saved delta replaces a refused attempt of the same site.
                 keys = [(round_number, item.site) for item in contributions]
                 connection.executemany("DELETE FROM contributions WHERE round = ? AND site = ?", keys)
@@ -126,15 +133,31 @@ class RoundIndex:
         decoder = msgspec.msgpack.Decoder(RoundSummary)
         return [replace(decoder.decode(data), refusals=refusals[number]) for number, data in rows]
 
-    def get_site_totals(self) -> dict[str, SiteTotals]:
+    def get_last_hidden_round(self, first_round: int) -> int:
         with self._connect() as connection:
-            return {row[0]: SiteTotals(*row[1:]) for row in connection.execute("SELECT * FROM sites")}
+            return int(connection.execute(_LAST_HIDDEN_ROUND, (first_round,)).fetchone()[0])
 
-    def get_site_history(self, site: str) -> dict[int, Contribution]:
-        """Return the site's deltas by round, oldest first."""
+    def get_site_totals(self, first_round: int = 1) -> dict[str, SiteTotals]:
+        """``first_round`` is the reader's, as in ``get_site_history``."""
+        query = """
+            SELECT site, sum(is_accepted), sum(1 - is_accepted), max(round), sum(is_damped) FROM contributions
+            WHERE round > ? GROUP BY site
+        """
+        with self._connect() as connection:
+            connection.execute("BEGIN")
+            (hidden_round,) = connection.execute(_LAST_HIDDEN_ROUND, (first_round,)).fetchone()
+            rows = (
+                connection.execute(query, (hidden_round,))
+                if hidden_round
+                else connection.execute("SELECT * FROM sites")
+            )
+            return {row[0]: SiteTotals(*row[1:]) for row in rows}
+
+    def get_site_history(self, site: str, first_round: int = 1) -> dict[int, Contribution]:
+        """Return the site's deltas by round, oldest first, without those that a list hides before ``first_round``."""
         query = "SELECT round, contribution FROM rounds CROSS JOIN contributions USING (round) WHERE site = ?"
         with self._connect() as connection:
-            rows = sorted(connection.execute(query, (site,)))
+            rows = sorted(connection.execute(f"{query} AND round > ({_LAST_HIDDEN_ROUND})", (site, first_round)))
         return {round_number: Contribution(site, *msgspec.msgpack.decode(data)) for round_number, data in rows}
 
     def list_refusals(self, round_number: int) -> list[Contribution]:

@@ -186,7 +186,7 @@ class Dashboard:
         return await self._context.membership.authenticate_key(public_key, outage_count=self._context.view.outage_count)
 
     async def _get_status(self, call: Call, caller: Member) -> PoolStatus:
-        status = asyncio.ensure_future(read_pool_status(self._context, self._control, not caller.is_reader))
+        status = asyncio.ensure_future(read_pool_status(self._context, self._control, not caller.is_reader, caller))
         await wait_with_interim_replies(call.request, status)
         return status.result()
 
@@ -252,7 +252,8 @@ class Dashboard:
         return web.Response(text=page, status=status, content_type="text/html", headers=headers)
 
     async def _serve_overview(self, request: web.Request) -> web.Response:
-        status = await read_pool_status(self._context, self._control, hides_sites=not request[CALLER_KEY].is_reader)
+        caller = request[CALLER_KEY]
+        status = await read_pool_status(self._context, self._control, not caller.is_reader, caller)
         return await self._serve_page(lambda *_: asyncio.to_thread(self._pages.render_overview, status), request)
 
     async def _render_rounds(self, context: ApiContext, _: web.Request) -> str:
@@ -268,16 +269,19 @@ class Dashboard:
             activity = await read_round_activity(context)
             status = await read_status(context, self._control, [], activity)
             if (live := status.round) is not None and live.number == round_number and live.phase != "ended":
-                return await asyncio.to_thread(self._pages.render_live_round, live, activity.contributions)
-        if (report := await self._read_report(context, round_number)) is None:
+                first_round = await context.delta_reads.fetch_first_report_round(request[CALLER_KEY])
+                contributions = activity.contributions if round_number >= first_round else []
+                return await asyncio.to_thread(self._pages.render_live_round, live, contributions)
+        read_report = partial(self._read_authorized_report, context, caller := request[CALLER_KEY])
+        if (report := await read_report(round_number)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"round {round_number} has not opened")
         ledger = context.ledger
         source = RecordSource(
             context.records.read_message,
             ledger.get_revision,
-            partial(self._read_report, context),
+            read_report,
             ledger.list_attempts,
-            partial(read_error_reports, context),
+            partial(read_error_reports, context, reader=caller),
         )
         facts = await fetch_round_facts(source, report)
         # The index also has the refusals that reports after those of ``facts`` list.
@@ -290,8 +294,12 @@ class Dashboard:
     async def _render_sites(self, context: ApiContext, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")
         members = await read_members(context)
-        open_round, errors = await self._read_open_round(context), await read_site_errors(context, members)
-        return await asyncio.to_thread(self._pages.render_sites, members, open_round, search, order, errors)
+        errors = await read_site_errors(context, members, request[CALLER_KEY])
+        first_round = await context.delta_reads.fetch_first_report_round(request[CALLER_KEY])
+        open_round = await self._read_open_round(context, first_round)
+        return await asyncio.to_thread(
+            self._pages.render_sites, members, open_round, search, order, errors, first_round
+        )
 
     async def _render_site(self, context: ApiContext, request: web.Request) -> str:
         name, state = request.query.get("name", ""), context.view.state
@@ -301,14 +309,23 @@ class Dashboard:
         if member is None:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name[:200]!r}")
         status = describe_member(member, await context.records.get_standings(state), state)
-        open_round = await self._read_open_round(context, member.name)
-        errors = await read_site_errors(context, [status])
-        return await asyncio.to_thread(self._pages.render_site, status, open_round, errors)
+        first_round = await context.delta_reads.fetch_first_report_round(request[CALLER_KEY])
+        open_round = await self._read_open_round(context, first_round, member.name)
+        errors = await read_site_errors(context, [status], request[CALLER_KEY])
+        return await asyncio.to_thread(self._pages.render_site, status, open_round, errors, first_round)
 
-    async def _read_open_round(self, context: ApiContext, site: str | None = None) -> OpenRound:
+    async def _read_open_round(self, context: ApiContext, first_round: int, site: str | None = None) -> OpenRound:
         activity = await read_round_activity(context, site)
         await self._index_rounds(context, 1, 0)  # A round may have ended since the request arrived.
-        return OpenRound(activity.state.ended_round_number + 1, activity.contributions)
+        number = activity.state.ended_round_number + 1
+        return OpenRound(number, activity.contributions if number >= first_round else [])
+
+    async def _read_authorized_report(
+        self, context: ApiContext, caller: Member, round_number: int
+    ) -> RoundReport | None:
+        if (report := await self._read_report(context, round_number)) is not None:
+            await context.delta_reads.require_readable_report(caller, report)
+        return report
 
     async def _read_report(self, context: ApiContext, round_number: int) -> RoundReport | None:
         if not 1 <= round_number <= context.view.state.ended_round_number:

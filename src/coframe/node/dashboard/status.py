@@ -203,12 +203,14 @@ def _mark_switching_node(node: NodeStatus) -> NodeStatus:
     return replace(node, health=health, is_restarting=node.is_down or node.is_slow or health != node.health)
 
 
-async def read_pool_status(context: ApiContext, control: ControlClient, hides_sites: bool) -> PoolStatus:
+async def read_pool_status(
+    context: ApiContext, control: ControlClient, hides_sites: bool, reader: Member | None = None
+) -> PoolStatus:
     """The nodes are asked while the metadata is read, so the status takes as long as the slowest single request."""
     context.view.require_contact()
     async with start_node_checks(context.runtime, control) as checks:
         snapshot, nodes = await asyncio.gather(context.open_snapshot(), read_nodes(context, control))
-        return await read_status(snapshot, control, nodes, hides_sites=hides_sites, checks=checks)
+        return await read_status(snapshot, control, nodes, hides_sites=hides_sites, checks=checks, reader=reader)
 
 
 def _describe_restart(durability: Durability, nodes: Sequence[NodeStatus]) -> Durability:
@@ -241,6 +243,7 @@ async def read_status(
     activity: RoundActivity | None = None,
     hides_sites: bool = False,
     checks: NodeChecks | None = None,
+    reader: Member | None = None,
 ) -> PoolStatus:
     """``context`` is from ``open_snapshot``. ``hides_sites`` omits every site's name."""
     state, attempts, live_contributions = activity or await read_round_activity(context)
@@ -305,7 +308,7 @@ async def read_status(
     announcement = describe_pending_announcement(context) if nodes else None
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step or announcement) is not None:
         progress_notices.append(f"A change of the nodes is pending: {step}. {SWITCH_WARNING}")
-    site_errors = await read_site_errors(context, sites)
+    site_errors = await read_site_errors(context, sites, reader)
     notices += (model_notices := _list_model_notices(site_errors, hides_sites))
     enrolled_names = {site.name for site in sites if site.state in ENROLLED_STATES}
     if report is not None and config is not None:
@@ -413,10 +416,12 @@ def _describe_discontinuity(signed: Signed[Discontinuity]) -> str:
     )
 
 
-async def read_site_errors(context: ApiContext, members: Sequence[MemberStatus]) -> list[SiteError]:
+async def read_site_errors(
+    context: ApiContext, members: Sequence[MemberStatus], reader: Member | None = None
+) -> list[SiteError]:
     """A site's last finding stays until it reports again or is revoked."""
     names = {member.name for member in members if member.state != "revoked"}
-    signed_reports = await read_error_reports(context, members[0].name if len(members) == 1 else None)
+    signed_reports = await read_error_reports(context, members[0].name if len(members) == 1 else None, reader)
     reports = [signed.message for signed in signed_reports if signed.message.site in names]
     head = context.view.state.head.number
     return assess_reports(reports, head) + list_outdated_findings(reports, head)

@@ -9,6 +9,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.node.recovery.inputs import (
+    LOST_REPORTS_KEY,
     SuppliedResult,
     list_supplied_weights,
     read_supplied_headers,
@@ -23,6 +24,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import MAX_INTEGER, decode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_log import RecoveryNeeds
+from coframe.protocol.round_copies import MAX_KEPT_ROUND_COUNT
 from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.snapshots import get_interval_start, list_update_chain
 from coframe.storage.blobs import BlobStore
@@ -239,6 +241,8 @@ class ChainPlanner:
             target, revert_to = changes.state, changes.revert_to
         has_fork = any(is_unlogged_sibling(header, target.head) for header in sent_headers)
         missing_round = changes.missing_round if changes and not lacks_headers else 0
+        if not missing_round and not lacks_headers:  # Last, since a copy that no site has blocks every other.
+            missing_round = await self._find_lost_report(target.ended_round_number)
         has_needs = first_revision is not None or bool(missing_weights) or missing_round > 0
         plan = RecoveryPlan(
             stored_revision=stored.head.number,
@@ -260,6 +264,15 @@ class ChainPlanner:
 
     async def _list_values(self, prefix: str) -> Iterable[bytes]:
         return (await self._metadata.get_prefix(prefix)).values()
+
+    async def _find_lost_report(self, ended_round: int) -> int:
+        """Return the first round that a site may keep, and whose report a restore's backup lacked, or 0."""
+        for number in decode_message(await self._metadata.get(LOST_REPORTS_KEY) or b"[]", list[int]):
+            if ended_round - MAX_KEPT_ROUND_COUNT < number <= ended_round:
+                for result in await self._ledger.list_results(number, 1):
+                    if not await has_blob(self._blobs, result.report, is_majority_sufficient=True):
+                        return number
+        return 0
 
     async def _is_stored(self, stored: RoundState, target: RoundState) -> bool:
         """An interrupted recovery can leave revisions and results beyond the round state."""

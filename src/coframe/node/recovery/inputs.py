@@ -40,6 +40,7 @@ STORAGE_FULL_KEY = RECOVERY_PREFIX + "storage_full"  # The nonce of the epoch in
 BLOCKED_STEP_KEY = RECOVERY_PREFIX + "blocked_step"  # The same for a blob that a step of the recovery writes.
 HELD_PREFIX = RECOVERY_PREFIX + "held/"
 BACKUP_RETENTION_KEY = RECOVERY_PREFIX + "retention"  # In decimal: the pool's ``retention_round_count`` at the backup.
+LOST_REPORTS_KEY = RECOVERY_PREFIX + "lost_reports"  # The rounds whose reports the backup lacks, ascending.
 MAX_BATCH_RECORD_COUNT = 1000
 MAX_BATCH_BYTES = 1 << 20
 
