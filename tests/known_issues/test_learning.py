@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.learning import converged
 from benchmarks.privacy.revisions import IntermittentSite
 from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY
@@ -117,3 +118,10 @@ def test_steady_shares_keep_nine_tenths_of_the_improvement_while_sites_leave_and
     expected = measure_improvement(Federation(definition, SEED, 1, gates), members, round_count)
     check_precondition(expected > 0.01, f"without steady shares, the sites lower the error by {expected:.4f}")
     assert measure_improvement(Federation(definition, SEED, 1), members, round_count) / expected > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="group-limits: they are off below 16 deltas")
+def test_three_hostile_sites_of_ten_cost_a_converged_pool_under_a_twentieth_of_the_improvement():
+    expected = converged.measure_improvement(None, 11)
+    check_precondition(expected > 0.01, f"the honest sites alone lower the error by {expected:.4f}")
+    assert converged.measure_improvement("fitted forward strips", 11) / expected > 0.95

@@ -11,7 +11,7 @@ from msgspec import structs
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
-from coframe.simulation.warehouse import create_stem, generate_episodes
+from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
 from coframe.site.contributor import TrainingJob
 from coframe.site.declaration import load_settings
 from coframe.site.log_contributor import LogContributor
@@ -135,3 +135,16 @@ def test_sample_with_few_distinct_transitions_is_unchanged():
     transitions = sample_transitions(512, 512)
     transitions = replace(transitions, transition_ids=transitions.transition_ids % (MIN_SAMPLE_COUNT - 1))
     assert remove_scene_differences(STEM, transitions) is transitions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learning-attempts: only a gray exposure is removed")
+def test_white_balance_that_varies_by_episode_no_longer_tints_the_background():
+    episodes = generate_raw_episodes(0, EPISODE_COUNT)
+    balances = np.random.default_rng(0).uniform(-0.35, 0.35, EPISODE_COUNT)
+    gains = np.float32(0.65 + balances[:, None] * (1, 0, -1))[:, None, None, None]
+    frames = STEM.compute_frame_features(np.uint8(np.rint(gains * episodes.frames)))
+    source = EpisodeSource(Episodes(frames, STEM.compute_action_features(episodes.actions)))
+    before = source.sample_transitions(EXAMPLE_COUNT, b"")
+    values = balances[before.transition_ids // 8]
+    slopes = [(values - values.mean()) @ item.current for item in (before, remove_scene_differences(STEM, before))]
+    assert np.linalg.norm(slopes[1]) < 0.3 * np.linalg.norm(slopes[0])
