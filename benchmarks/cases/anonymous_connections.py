@@ -23,6 +23,7 @@ from coframe.protocol.signatures import SigningKey
 from tests.support.submissions import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 CONNECTION_COUNT, WARMUP_S, LIMIT_S, TIMEOUT_S = 1500, 9, 30, 60
+SOURCE_HOST = os.environ.get("SOURCE_HOST", "127.0.0.2")  # The site connects from 127.0.0.1.
 BODY = (b"[" + b"[[[[[[[[]]]]]]]," * 120 + b"0]").ljust(2 << 10)  # The limit of a join's size.
 
 
@@ -36,7 +37,9 @@ async def send_joins(identity, port, is_reconnecting, reply_count) -> None:
     async def run_connection() -> None:
         while True:
             with suppress(OSError, asyncio.IncompleteReadError):
-                reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=context)
+                reader, writer = await asyncio.open_connection(
+                    "127.0.0.1", port, ssl=context, local_addr=(SOURCE_HOST, 0)
+                )
                 try:
                     while True:
                         writer.write(head.encode() + BODY)

@@ -212,7 +212,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | known 37 | open | [organizations](../organizations.md) |
 | known 38 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
 | known 39 | fixed in part | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
-| known 40 | open | [anonymous-connections-stall-starved-node](anonymous-connections-stall-starved-node.md) |
+| known 40 | fixed in part | [anonymous-connections-stall-starved-node](anonymous-connections-stall-starved-node.md) |
 | known 41 | fixed for `pool revoke`, reissues and administrators' rotations | [cut-off-node-misses-revocation](cut-off-node-misses-revocation.md) |
 | known 42 | fixed | [outdated-recovery-plan-crashes](outdated-recovery-plan-crashes.md) |
 | known 43 | open | [restart-beside-absent-node](../restart-beside-absent-node.md) |

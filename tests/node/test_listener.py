@@ -2,18 +2,27 @@ import asyncio
 import socket
 import struct
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 import uvloop
+from aiohttp.test_utils import TestClient, TestServer
 
 from coframe.node.api import listener as listener_module
+from coframe.node.api import request_slots
+from coframe.node.api.application import create_application
+from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.listener import accept_in_batches
+from coframe.protocol.administration import JOIN_PATH
 
 CONNECTION_COUNT = 100
 
 
+@pytest.mark.parametrize("condition", ["is_overloaded", "is_flooded"])
 @pytest.mark.parametrize("is_overloaded", [False, True])
-def test_waiting_connections_are_accepted_within_few_iterations_unless_the_worker_is_overloaded(is_overloaded):
+def test_waiting_connections_are_accepted_within_few_iterations_unless_the_worker_is_overloaded(
+    is_overloaded, condition
+):
     transports = []
 
     class Protocol(asyncio.Protocol):
@@ -24,7 +33,7 @@ def test_waiting_connections_are_accepted_within_few_iterations_unless_the_worke
         server = await asyncio.get_running_loop().create_server(Protocol, "127.0.0.1", 0, backlog=2 * CONNECTION_COUNT)
         (listener,), iteration_count = server.sockets, 0
         with ExitStack() as stack:
-            stack.enter_context(accept_in_batches(listener.fileno(), Protocol, lambda: is_overloaded))
+            stack.enter_context(accept_in_batches(listener.fileno(), Protocol, **{condition: lambda: is_overloaded}))
             for _ in range(CONNECTION_COUNT):
                 stack.enter_context(socket.create_connection(listener.getsockname()))
             while len(transports) < CONNECTION_COUNT:
@@ -78,6 +87,27 @@ def test_connections_that_closed_or_expired_in_the_accept_queue_get_no_protocol(
     assert len(expiries) == len(expired_addresses)
 
 
+def test_connections_of_one_address_do_not_delay_that_of_another():
+    async def list_accepted_hosts():
+        hosts, is_complete = [], asyncio.Event()
+
+        class Protocol(asyncio.Protocol):
+            def connection_made(self, transport):
+                hosts.append(transport.get_extra_info("peername")[0])
+                transport.close()
+                if len(hosts) > CONNECTION_COUNT:
+                    is_complete.set()
+
+        with socket.create_server(("127.0.0.1", 0), backlog=2 * CONNECTION_COUNT) as listener, ExitStack() as stack:
+            for host in ["127.0.0.2"] * CONNECTION_COUNT + ["127.0.0.1"]:
+                stack.enter_context(socket.create_connection(listener.getsockname(), source_address=(host, 0)))
+            with accept_in_batches(listener.fileno(), Protocol, has_tls=False):
+                await asyncio.wait_for(is_complete.wait(), 60)
+        return hosts
+
+    assert uvloop.run(list_accepted_hosts()).index("127.0.0.1") == 1
+
+
 def test_closed_connection_without_tls_delivers_its_bytes():
     async def receive_bytes():
         received = asyncio.get_running_loop().create_future()
@@ -93,3 +123,16 @@ def test_closed_connection_without_tls_delivers_its_bytes():
                 return await asyncio.wait_for(received, 60)
 
     assert uvloop.run(receive_bytes()) == b"a part of an upload"
+
+
+async def test_worker_is_flooded_while_it_refuses_many_strangers(api_node, monkeypatch):
+    clock, slots = SimpleNamespace(now=0.0), request_slots.RequestSlots()
+    monkeypatch.setattr(request_slots, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    async with TestClient(TestServer(create_application(api_node.context, ConnectionGuard(), (), slots))) as client:
+        for _ in range(request_slots.FLOOD_REFUSAL_COUNT):
+            assert not slots.is_flooded()
+            async with client.post(JOIN_PATH, headers={"Connection": "close"}) as response:
+                assert response.status == 401
+    assert slots.is_flooded()
+    clock.now = request_slots.FLOOD_PERIOD_S
+    assert not slots.is_flooded()

@@ -193,7 +193,9 @@ def create_application(
         if authorization := request.headers.get("Authorization"):
             response.headers[REQUEST_DIGEST_HEADER] = compute_request_digest(authorization)
 
-    application = web.Application(middlewares=[create_pause_middleware(), translate_errors])
+    application = web.Application(
+        middlewares=[create_pause_middleware(request_slots.record_anonymous_refusal), translate_errors]
+    )
     application.on_response_prepare.extend((add_release_header, add_request_digest))
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)

@@ -8,6 +8,7 @@ import asyncio
 import os
 import select
 import socket
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -15,6 +16,8 @@ from coframe.concurrency.tasks import start_task
 from coframe.storage.congestion import measure_receive_idle_time
 
 ACCEPT_BATCH_SIZE = 16  # Their handshakes delay the established connections by about 40 ms.
+OVERLOADED_BATCH_SIZE = 2
+MAX_QUEUE_SIZE = 4096  # Each holds a file descriptor. Further ones wait in the kernel's queue.
 MAX_SHED_COUNT = 1024  # In one batch. Each takes about 10 microseconds.
 MAX_QUEUE_TIME_S = 4.0  # Well below the 10 s after which a site abandons a probe.
 
@@ -26,6 +29,25 @@ def _is_closed_by_peer(connection: socket.socket) -> bool:
     return bool(poller.poll(0))
 
 
+class _AddressQueue:
+    """Round robin over the source addresses, and first in, first out for each. No key is known before a handshake."""
+
+    def __init__(self) -> None:
+        self._connections: OrderedDict[str, deque[socket.socket]] = OrderedDict()
+        self.size = 0
+
+    def add_connection(self, connection: socket.socket, host: str) -> None:
+        self._connections.setdefault(host, deque()).append(connection)
+        self.size += 1
+
+    def pop_connection(self) -> socket.socket:
+        host, connections = self._connections.popitem(last=False)
+        if len(connections) > 1:
+            self._connections[host] = connections
+        self.size -= 1
+        return connections.popleft()
+
+
 @contextmanager
 def accept_in_batches(
     listener_descriptor: int,
@@ -33,34 +55,51 @@ def accept_in_batches(
     is_overloaded: Callable[[], bool] = lambda: False,
     has_tls: bool = True,
     on_expiry: Callable[[], None] = lambda: None,
+    is_flooded: Callable[[], bool] = lambda: False,
 ) -> Iterator[None]:
     """Accept from a server's socket beside the server itself, which still handles a lack of file descriptors.
 
     A connection gets no handshake if its client has closed it, or if it has waited for MAX_QUEUE_TIME_S. Otherwise the
     queue would grow to the clients' timeout, and every handshake would be for a client that is about to give up.
-    While ``is_overloaded``, a batch is one connection: a site whose probe times out would need another handshake.
+    While ``is_overloaded``, a batch is small: a site whose probe times out would need another handshake.
+    While ``is_flooded``, it is one connection, since most handshakes only delay the members.
     Without TLS nothing is shed: there is no handshake to save, and a closed connection can hold a part of an upload.
     """
-    loop = asyncio.get_running_loop()
+    loop, queue = asyncio.get_running_loop(), _AddressQueue()
+    next_batch: asyncio.Handle | None = None
 
-    def accept_batch(listener: socket.socket) -> None:
-        accepted_count, shed_count, batch_size = 0, 0, 1 if is_overloaded() else ACCEPT_BATCH_SIZE
+    def start_batch() -> None:
+        nonlocal next_batch
+        started_count, shed_count = 0, 0
+        batch_size = 1 if is_flooded() else OVERLOADED_BATCH_SIZE if is_overloaded() else ACCEPT_BATCH_SIZE
+        while queue.size and started_count < batch_size and shed_count < MAX_SHED_COUNT:
+            connection = queue.pop_connection()
+            if is_expired := has_tls and measure_receive_idle_time(connection) > MAX_QUEUE_TIME_S:
+                on_expiry()
+            if is_expired or (has_tls and _is_closed_by_peer(connection)):
+                connection.close()
+                shed_count += 1
+            else:
+                start_task(loop.connect_accepted_socket(create_protocol, connection))
+                started_count += 1
+        next_batch = loop.call_soon(start_batch) if queue.size else None
+
+    def accept_connections(listener: socket.socket) -> None:
         with suppress(OSError):
-            while accepted_count < batch_size and shed_count < MAX_SHED_COUNT:
-                connection, _address = listener.accept()
-                if is_expired := has_tls and measure_receive_idle_time(connection) > MAX_QUEUE_TIME_S:
-                    on_expiry()
-                if is_expired or (has_tls and _is_closed_by_peer(connection)):
-                    connection.close()
-                    shed_count += 1
-                else:
-                    start_task(loop.connect_accepted_socket(create_protocol, connection))
-                    accepted_count += 1
+            for _ in range(min(MAX_SHED_COUNT, MAX_QUEUE_SIZE - queue.size)):
+                connection, address = listener.accept()
+                queue.add_connection(connection, address[0])
+        if next_batch is None:
+            start_batch()
 
     with socket.socket(fileno=os.dup(listener_descriptor)) as listener:
         listener.setblocking(False)
-        loop.add_reader(listener.fileno(), accept_batch, listener)
+        loop.add_reader(listener.fileno(), accept_connections, listener)
         try:
             yield
         finally:
             loop.remove_reader(listener.fileno())
+            if next_batch is not None:
+                next_batch.cancel()
+            while queue.size:
+                queue.pop_connection().close()

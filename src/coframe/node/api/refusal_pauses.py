@@ -1,6 +1,7 @@
 """Bounds the cost of callers that ignore refusals. A connection's requests are served in order, so it is paused."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from http import HTTPStatus
 
@@ -17,7 +18,7 @@ def record_caller(request: web.Request, is_member: bool) -> None:
     request[IS_MEMBER] = is_member
 
 
-def create_pause_middleware() -> Middleware:
+def create_pause_middleware(on_anonymous_refusal: Callable[[], None] = lambda: None) -> Middleware:
     anonymous_count = 0
 
     @web.middleware
@@ -29,6 +30,8 @@ def create_pause_middleware() -> Middleware:
             return response
         is_anonymous = not request.get(IS_MEMBER, False)
         anonymous_count += is_anonymous
+        if is_anonymous:
+            on_anonymous_refusal()
         try:
             with suppress(ConnectionError):
                 await response.prepare(request)

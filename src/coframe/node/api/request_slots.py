@@ -5,11 +5,14 @@ would report that it has no quorum, and its sites would add the load of a failov
 """
 
 import asyncio
+import time
+from collections import deque
 
 REQUESTS_PER_ITERATION = 2  # Probes, peers and etcd would otherwise wait for a whole burst.
 PROBES_PER_ITERATION = 32
 PROBES_PER_EXTRA_REQUEST = 4  # They take about as long as one signed request.
 EXTRA_REQUESTS_PER_CONNECTION = 2  # They take less time than its handshake.
+FLOOD_REFUSAL_COUNT, FLOOD_PERIOD_S = 100, 10.0  # Of callers that are no members.
 
 
 class RequestSlots:
@@ -20,6 +23,7 @@ class RequestSlots:
         self._probe_slots = asyncio.Semaphore(PROBES_PER_ITERATION)
         self._probe_count = 0
         self._extra_count = 0  # Slots beyond REQUESTS_PER_ITERATION. Each is used once.
+        self._refusal_times: deque[float] = deque(maxlen=FLOOD_REFUSAL_COUNT)
 
     async def wait_for_request_slot(self) -> None:
         await self._request_slots.acquire()
@@ -34,6 +38,13 @@ class RequestSlots:
 
     def has_waiting_probes(self) -> bool:
         return self._probe_slots.locked()
+
+    def record_anonymous_refusal(self) -> None:
+        self._refusal_times.append(time.monotonic())
+
+    def is_flooded(self) -> bool:
+        times = self._refusal_times
+        return len(times) == FLOOD_REFUSAL_COUNT and time.monotonic() - times[0] < FLOOD_PERIOD_S
 
     def record_connection(self) -> None:
         for _ in range(EXTRA_REQUESTS_PER_CONNECTION):

@@ -97,6 +97,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
                         request_slots.has_waiting_probes,
                         has_tls,
                         transfers.record_expired_connection,
+                        request_slots.is_flooded,
                     )
                 )
             await run_until_first(
