@@ -190,7 +190,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory, version: int) -> Iterator[Blo
         for name in (OBSERVER, *OTHER_SITES):
             pool.open_site(name, site_directories[name], contributors.get(name))
         if version == 5:  # The sites had not run since that upgrade, so the administrator is still the witness.
-            pool.run_coroutine(pool.fixture.run_command("reconcile"))
+            pool.run_coroutine(pool.fixture.run_command("reconcile", "--no-other-copies"))
         yield pool
 
 
