@@ -177,7 +177,7 @@ def test_previous_address_cancels_a_move_if_the_pool_has_a_quorum(tmp_path, monk
     node_set = request_change(directory := tmp_path / "pool", monkeypatch, "move", has_api=True)
     monkeypatch.setattr(node_changes, "_request_target", request := AsyncMock(wraps=node_changes._request_target))
     nodes.replace_node(directory, 2, tmp_path / "new", f"127.0.0.1:{node_set.nodes[2].api_port}", None)
-    assert request.call_args.args[-1][2].api_port == node_set.nodes[2].api_port
+    assert request.call_args.args[3][2].api_port == node_set.nodes[2].api_port
 
 
 def test_node_that_may_be_the_only_voter_is_not_replaced(tmp_path, monkeypatch):
