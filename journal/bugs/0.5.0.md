@@ -322,7 +322,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [unbounded-recovery-headers](unbounded-recovery-headers.md) |
 | A lead, or a find in or during a fix | fixed | [dry-run-passes-without-root-key](dry-run-passes-without-root-key.md) |
 | A lead, or a find in or during a fix | fixed | [interrupted-restore-leaves-two-originals](interrupted-restore-leaves-two-originals.md) |
-| A lead, or a find in or during a fix | fixed | [restore-keeps-lost-certificates](restore-keeps-lost-certificates.md) |
+| A lead, or a find in or during a fix | fixed in part | [restore-keeps-lost-certificates](restore-keeps-lost-certificates.md) |
 | A lead, or a find in or during a fix | fixed | [unrecorded-access-changes](unrecorded-access-changes.md) |
 | A lead, or a find in or during a fix | fixed | [unverified-proofs-fail-honest-audit](unverified-proofs-fail-honest-audit.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |

@@ -16,10 +16,14 @@
 
 | A host can | What a fix needs |
 |---|---|
-| Acknowledge another change than a revocation without storing it, or a revocation if the administrator reaches no other region | The same check for each kind of change |
+| Acknowledge another change than a revocation without storing it, or a revocation if the administrator reaches no other region | See below. |
 | Cause a recovery, or write another epoch, after which the regions forget the change | None exists in a region. An honest rollback replaces a change that is not final, and a host that stops the quorum causes a real epoch, which two regions would sign. `pool revoke` says whether the change is final. |
 | Drop a change that one other region missed while it was cut off, and open the round with that region | None exists. To that region, the run equals one in which no change was made and the third region is lost, in which it must sign. |
 | Repeat a revocation after a reinstatement, or a pause | Neither names an order, since a recovery applies them to any log. See below. |
+
+**The attempt against an unstored change** is [`checked_changes.patch`](../../experiments/checked_changes.patch). The command reads each node's request hash before and after a change of the members, and repeats the change where that has not moved.
+On three real nodes, it stored a change that the first node had only acknowledged. But a node that replies `approval_required` drops the change as before, since a proposal moves no hash, and the command then reports a proposal.
+With one node down, a change took 3.2 to 3.3 s instead of 0.2 to 0.3 s; with none, 0.2 to 0.6 s instead of 0.2 to 0.5 s (three runs each). It covers no setting, and was not run with concurrent administrators or in a recovery, so it was not merged.
 
 **The attempt against a repeated revocation** is [`applied_revocations.patch`](../../experiments/applied_revocations.patch). The anchor lists each applied pair of a signature and a name, and the regions refuse a second application.
 

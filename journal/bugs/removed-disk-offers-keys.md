@@ -11,7 +11,7 @@
 | Command | Cutoff | Stored in |
 |---|---|---|
 | `remove-node` | The next second, plus the lifetime | `removal_cutoffs` of the root's sealed secrets |
-| `add-node`, `replace-node`, [`restore`](restore-keeps-lost-certificates.md) | The same, and above the previous cutoff and the pool directory's certificate. The new certificate expires no earlier. | `retired-certificates.json` in `authority/` and in the credentials. The next key set copies it to `certificate_cutoffs`. |
+| `add-node`, `replace-node` | The same, and above the previous cutoff and the pool directory's certificate. The new certificate expires no earlier. | `retired-certificates.json` in `authority/` and in the credentials. The next key set copies it to `certificate_cutoffs`. |
 
 A removal revokes its nodes' keys while they still serve, and can be cancelled. So its cutoffs are separate, and a caller that names the node count deletes them. `replace-node` must work without a quorum and without the root key, which is why there is a file.
 Sites and nodes get neither field, so no format changes.

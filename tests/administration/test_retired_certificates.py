@@ -230,6 +230,7 @@ def test_damaged_root_key_stops_no_replacement(client, tmp_path):
     assert NodeDirectory(tmp_path / "replacement").api_key_pair_path.exists()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="restore-keeps-lost-certificates: such a disk may return")
 async def test_restore_retires_the_lost_disks_only_for_its_output(tmp_path):
     async with PoolFixture(tmp_path / "pool", 1) as pool:
         await pool.start_nodes()

@@ -71,17 +71,6 @@ def load_authorities(pool_directory: Path) -> Authorities:
     return Authorities(api, node, read_cutoffs(directory))
 
 
-def choose_cutoffs(pool_directory: Path, node_indices: Iterable[int], stored: Mapping[str, int]) -> dict[str, int]:
-    """Return cutoffs above ``stored`` that retire each API certificate issued so far for ``node_indices``."""
-    cutoffs = dict[str, int]()
-    for index in node_indices:
-        expiry_s, path = 0, NodeDirectory(get_node_directory(pool_directory, index)).api_key_pair_path
-        with suppress(FileNotFoundError, CoframeError):  # The clock may have been set back since that was issued.
-            expiry_s = int(KeyPair.read_file(path).certificate.not_valid_after_utc.timestamp())
-        cutoffs[str(index)] = max(compute_current_cutoff(), expiry_s + 1, stored.get(str(index), 0) + 1)
-    return cutoffs
-
-
 def retire_certificates(pool_directory: Path, node_indices: Iterable[int], credentials_directory: Path | None) -> None:
     """Let only those API certificates of ``node_indices`` offer a key that are issued after this call."""
     for path in (credentials_directory, pool_directory / ADMIN_DIRECTORY_NAME):
@@ -89,7 +78,12 @@ def retire_certificates(pool_directory: Path, node_indices: Iterable[int], crede
         save_cutoffs(pool_directory / AUTHORITY_DIRECTORY_NAME, read_cutoffs(path))
     directory = pool_directory / AUTHORITY_DIRECTORY_NAME
     # The credentials get no other stored cutoff, since it may be that of a removal that is later cancelled.
-    cutoffs = choose_cutoffs(pool_directory, node_indices, read_cutoffs(directory))
+    stored, cutoffs = read_cutoffs(directory), dict[str, int]()
+    for index in node_indices:
+        expiry_s, path = 0, NodeDirectory(get_node_directory(pool_directory, index)).api_key_pair_path
+        with suppress(FileNotFoundError, CoframeError):  # The clock may have been set back since that was issued.
+            expiry_s = int(KeyPair.read_file(path).certificate.not_valid_after_utc.timestamp())
+        cutoffs[str(index)] = max(compute_current_cutoff(), expiry_s + 1, stored.get(str(index), 0) + 1)
     save_cutoffs(directory, cutoffs)
     for path in filter(None, (credentials_directory, pool_directory / ADMIN_DIRECTORY_NAME)):
         if (path / CREDENTIALS_FILE_NAME).exists() and os.access(path, os.W_OK):

@@ -18,7 +18,6 @@ from coframe.admin.pool_directory import (
     AUTHORITY_DIRECTORY_NAME,
     INCOMPLETE_MARKER_NAME,
     check_empty_directory,
-    choose_cutoffs,
     claim_blob_directory,
     create_node_authority,
     load_current_authorities,
@@ -26,7 +25,6 @@ from coframe.admin.pool_directory import (
     write_node_directory,
 )
 from coframe.admin.restored_blobs import BlobPlacement
-from coframe.admin.retired_certificates import read_cutoffs, save_cutoffs
 from coframe.admin.root_key import RootKeyFile, get_root_key_path, read_root_key
 from coframe.client.credentials import Credentials, confirm_root, load_credentials, save_credentials
 from coframe.client.log_file import LogFile
@@ -48,7 +46,6 @@ from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.events import describe_member_change
-from coframe.protocol.key_offers import merge_cutoffs
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_log import LogSegment, WitnessLog
@@ -269,10 +266,7 @@ def restore_pool(
     initial_records = build_initial_records(backup, log, administrator, expired_round, enrollment, has_original_log)
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_current_authorities(pool_directory, trust_root.chain, root_key_path)
-    # Only the output retires the lost disks' certificates, since the source's pool still runs after a trial.
-    stored_cutoffs = merge_cutoffs(authorities.cutoffs, read_cutoffs(admin_directory))
-    cutoffs = choose_cutoffs(pool_directory, (item.node_index for item in all_settings), stored_cutoffs)
-    authorities = authorities._replace(node=create_node_authority(), cutoffs=merge_cutoffs(stored_cutoffs, cutoffs))
+    authorities = authorities._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
 
     _start_output(output_directory, incomplete_paths, admin_directory, credentials.identity)
@@ -287,7 +281,6 @@ def restore_pool(
     write_claim(restored_directory, pool, is_original=False)  # Without a claim, it could count as an original.
     node_urls = tuple(settings.get_api_url(settings.node_index) for settings in all_settings)
     save_credentials(restored_directory, credentials.with_node_urls(node_urls))
-    save_cutoffs(restored_directory, cutoffs)
     if trust_root.chain is not None:
         confirm_root(load_credentials(restored_directory), trust_root.chain, trust_root.chain.list_fingerprints()[-1])
     if root_key is not None and root_key_path is None:
