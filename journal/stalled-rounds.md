@@ -47,7 +47,7 @@ Each test requires the cause, and then applies the remedy. Without a path, the f
 | Ends | Inputs that cannot be loaded; a clock that stands still; a result that cannot be stored; different results; an unreadable reference delta | Here |
 | | Different verdicts | `test_wrong_node.py` |
 
-Three causes have only the unit tests of `tests/node/test_stalls.py`, or none: an attempt that hangs without an error, deltas without a verdict after the budget, and a failing commit of a round's end.
+Three more have a test here on a real node with an injected fault: an attempt that hangs without an error, deltas without a verdict after the budget, and a failing commit of a round's end.
 An unreadable delta did not produce the second: the nodes refused it at the audit's cutoff, and the round ended.
 
 Writing these tests found [missing and false notices](bugs/missing-stall-notices.md).

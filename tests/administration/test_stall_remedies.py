@@ -151,6 +151,43 @@ async def test_crash_loop_retired_witnesses_and_a_pause_are_named(tmp_path):
         assert (await pool.sites["b"].run_round()).revision == 3
 
 
+async def test_hanging_attempts_and_a_failing_commit_are_named(tmp_path):
+    """No disk or signal causes these states reliably, so the node has injected faults."""
+
+    async def restart_node() -> None:
+        pool.cluster.kill_node(0)
+        fault_directory = Path(__file__).with_name("stall_faults")
+        pool.cluster.start_node(0, {"PYTHONPATH": str(fault_directory), "STALL_DIRECTORY": str(tmp_path)})
+        await pool.wait_for_recovery()
+
+    async with PoolFixture(tmp_path / "pool", 1) as pool:
+        await pool.start_nodes()
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        (tmp_path / "open_round").touch()
+        await restart_node()
+        await pool.allow_rounds(2)
+        await wait_for_notice(pool, "overdue to open: no attempt has failed or finished.* restart a node that hangs")
+        (tmp_path / "open_round").unlink()
+        (tmp_path / "end_round").touch()
+        await restart_node()
+        sites = asyncio.create_task(pool.run_round(2))
+        await wait_for_notice(pool, "overdue to end: the last attempt of node 0 failed.* Repair the disk")
+        settings = "rounds.deadline_s=10", "rounds.extension_s=0", "rounds.challenge_timeout_s=3"
+        await pool.run_command("configure", *(f"--set={setting}" for setting in settings))
+        (tmp_path / "end_round").unlink()
+        assert [entry.revision for entry in await sites] == [2]
+
+        (tmp_path / "run").touch()
+        sites = asyncio.create_task(pool.run_round(3))
+        await wait_for_notice(pool, "overdue to end: the nodes have no verdict for 1 of.* `coframe pool abort`")
+        (tmp_path / "run").unlink()
+        await pool.run_command("abort")
+        await sites
+        await pool.run_command("configure", "--set=rounds.deadline_s=120", "--set=rounds.challenge_timeout_s=60")
+        assert [entry.revision for entry in await pool.run_round(4)] == [3]
+
+
 async def test_lost_majority_and_different_results_are_named(tmp_path: Path):
     async def is_minority_named() -> bool:
         """The dashboard is node 0's. The administrator's client may use a node without a core worker."""
