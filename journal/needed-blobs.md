@@ -43,7 +43,7 @@ Repair needed a strict order and concurrency. Three nodes and two sites with a t
 | 250 ms | 250 | 26 rounds ran | Not run | All shards after 341 s |
 
 At 250 ms (`benchmarks/cases/references/repair_time.py`), the first shards arrived 55 s after the node's start. From then on, 14 rounds were repaired every 15 s, at the same rate for the newest and the oldest.
-2,500 rounds were not run; that rate gives 46 minutes. Two readings of `pool status` after the last shard, each of which took over 30 s, still allowed no failure, and a third failed.
+[The bug's entry](bugs/repair-misses-old-rounds.md) has a run of 2,500 rounds. Two readings of `pool status` after the last shard, each of which took over 30 s, still allowed no failure, and a third failed.
 In the run of 60 rounds, no sample in the 40 s after the last shard had all three nodes report a complete repair, so the script exits with 1. The cause is not established. A healthy node repeats a failed check
 only after up to 60 s, and each new round waits for the current pass, which the throttle stretches to 15 s. So the data is safe again in linear time, but [the margin's return](bugs/margin-after-short-fault.md) under continuous rounds is open.
 

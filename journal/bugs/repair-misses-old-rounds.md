@@ -12,3 +12,11 @@ redesign](../needed-blobs.md) has the times.
 **Test.** The first two tests of `tests/storage/blobs/test_repair_order.py`
 
 **Cost.** Up to 128 MiB of buffers in the maintenance worker.
+
+**At 2,500 rounds.** `ROUND_COUNT=2500 benchmarks/cases/references/repair_time.py` on `d24b7f4d`: three nodes and two sites with a tiny model build the rounds without a delay. Every link then gets a round trip of 250 ms, and one disk is emptied while rounds go on.
+Each row is one run on a shared machine, and the first is of an earlier commit.
+
+| Rounds | First shards | Rate | All shards |
+|---|---|---|---|
+| 250 | After 55 s | 0.9 rounds a second | After 341 s, during which 26 rounds ran |
+| 2,500 | Within 45 s | 1.4 rounds a second, over the first 220 | Not yet measured |
