@@ -5,15 +5,13 @@ The reports on 0.3.0 to 0.5.0 came with scripts, which are not in this repositor
 ## Release 0.6.0
 
 The reports on 0.5.0 have 107 case scripts and four checks that found no bug. Each script ran in its own network namespace, up to nine at once on about three free cores, so most had half a core.
-**97 of the 107 exited 0,** on `d24b7f4d`, except partial-faults 4, which passed on `d1c7bcf2`, as operator 8 and 10 did too. Most passed once, so the races (partial-faults 1, site 7 and follow-up 7) prove little.
+**100 of the 107 exited 0,** on `d24b7f4d`, except partial-faults 4, core 1, operator 1 and follow-up 7, which passed on `d1c7bcf2`, as operator 8 and 10 did too. Most passed once, so the races (partial-faults 1, site 7 and follow-up 7) prove little.
 The controls, the variants that options select, the four checks and the scripts of earlier releases did not run. The review's `leads.py` calls internals that no longer exist.
 
 ### Scripts without a pass
 
 | ID | Result |
 |---|---|
-| core 1 | Exit 2. The absent sites' shares had faded, so the small share was filled. [That setup is random](bugs/small-fill-blocks-publication.md) under format 6. |
-| operator 1, follow-up 7 | Exit 2. The first needs 34 revisions within 300 s, and the second a first delta within 90 s. |
 | site 3, site 4 | Ended after 480 s, at listing 52 of 80 and after round 2 of 8 |
 | limits 3 | Ended after 600 s, during its first 25,000 requests |
 | partial-faults 1, `slow_region_stalls_majority` | Ended after one congested trial of eight, in which no read succeeded for 10.9 s; the limit is 20 s. The reference had no read at all, while another pool had priority on its cores. |
@@ -24,7 +22,8 @@ The controls, the variants that options select, the four checks and the scripts 
 - limits 4 **exited 1** with 0.7 cores: 4 rounds opened in 90 s, where it needs 5 and expects 9. With 0.9 cores, 7 opened.
 - partial-faults 4 **exited 1** with 1.3 cores: node 3 computed the result alone, as node 2 had in the reference, and the publication took 4.6 s against 3.5 s. Its stripe took 0.3 s, so we saw no rebuild.
   With 2.9 cores, on the later commit, both nodes shared both rounds, which took 1.3 and 0.8 s.
-- records 3 and both scripts of core 6 timed out in their setup, and passed unchanged with twice the CPU.
+- records 3, operator 1, follow-up 7 and both scripts of core 6 timed out in their setup, and passed unchanged with two or three times the CPU.
+- core 1 first exited 2, because the absent sites' shares had faded, so that the small share was filled. [That setup is random](bugs/small-fill-blocks-publication.md) under format 6.
 - core 5 passed, since rounds ended again, but only about 100 s after the restart, and the next `pool status` failed. It had 0.4 cores.
 - partial-faults 3 passed, since the region received only 40 MB. But it returned after 41 s, against 12 s in the reference.
 
@@ -39,7 +38,7 @@ Fourteen scripts run as their copies. Twelve came with their fixes: core 1, 6 (b
 
 Their controls did not run.
 
-**The sites' round copies can hide a loss on the nodes.** `without_round_copies.py` runs a script while its sites can keep none. Core 2, 3 and 6 to 9, follow-up 1 and 6, and records 2 to 4 passed under it. Operator 2 and 6 ran without it.
+**The sites' round copies can hide a loss on the nodes.** `without_round_copies.py` runs a script while its sites can keep none. Core 1 to 3 and 6 to 9, follow-up 1 and 6, and records 2 to 4 passed under it. Operator 2 and 6 ran without it.
 
 ## Release 0.5.0
 
