@@ -109,7 +109,7 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
         needs_conversion: lambda *_: False,
         is_fault_injected: lambda fault: getattr(world.hosts[PROCESS.get().host], fault),
         reset_connection: lambda _: None,
-        create_pause_middleware: lambda: lambda request, handler: handler(request),  # No connection is reused.
+        create_pause_middleware: lambda _: lambda request, handler: handler(request),  # No connection is reused.
     }
     with replace_attributes(
         [
