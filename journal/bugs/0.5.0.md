@@ -171,7 +171,9 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | third operator 2 | fixed | [earlier-release-blocks-founding](earlier-release-blocks-founding.md) |
 | third operator 3 | fixed | [lost-report-blocks-backups](lost-report-blocks-backups.md) |
 | fourth clients 1 | fixed | [old-directory-reverts-export](old-directory-reverts-export.md) |
+| fourth clients 2 | fixed | [deleted-store-recordings-stay-in-buffer](deleted-store-recordings-stay-in-buffer.md) |
 | fourth clients 4 | fixed | [pinned-export-goes-stale](pinned-export-goes-stale.md) |
+| fourth clients 5 | fixed | [held-out-file-has-no-checksum](held-out-file-has-no-checksum.md) |
 | fourth clients 6 | fixed | [damaged-weights-replace-best-export](damaged-weights-replace-best-export.md) |
 | known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |

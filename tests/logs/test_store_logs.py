@@ -66,6 +66,7 @@ class FaultyProxy(ThreadingHTTPServer):
         self.targets, self.fault_count, self.body_size = [], 0, 0
         self.is_open, self.is_holding = threading.Event(), threading.Event()
         self.is_open.set()
+        self.missing_bucket_pattern, self.error_pattern, self.error_status = "^$", "^$", 503
         self.forbidden_targets, self.damaged_pattern = set(), r"damaged\.hdf5$"
 
 
@@ -81,7 +82,13 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         if self.command == "GET" and re.search(proxy.damaged_pattern, self.path):
             fault = "cut"
         proxy.fault_count += fault is not None
-        if self.path.endswith("forbidden.hdf5") or self.path in proxy.forbidden_targets:
+        if re.search(proxy.missing_bucket_pattern, self.path):
+            self.send_response(404)
+            self.end_headers()
+            self.wfile.write(b"<Error><Code>NoSuchBucket</Code></Error>" * (self.command == "GET"))
+        elif re.search(proxy.error_pattern, self.path):
+            self.send_error(proxy.error_status)
+        elif self.path.endswith("forbidden.hdf5") or self.path in proxy.forbidden_targets:
             self.send_error(403)
         elif self.path.endswith("encrypted.hdf5"):  # As for an object with a customer's key.
             self.send_error(400)
@@ -238,6 +245,32 @@ def test_rounds_sample_while_the_store_fails_and_the_refill_then_continues(tmp_p
         proxy.is_open.set()
         source.wait_for_refill()
         assert source.cached_count > cached_count and source.refill_problem is None
+
+
+@pytest.mark.parametrize("fault", ["missing bucket", 403, 404, 503])
+def test_deleted_recordings_leave_the_buffer_beside_a_failing_source(tmp_path, server, proxy, monkeypatch, fault):
+    for seed, name in enumerate(("failing/a", "working/deleted", "working/kept")):
+        writers.write_random_logs(tmp_path / f"logs/{name}.hdf5", 2, seed=seed)
+    url = upload_directory(server, tmp_path / "logs")
+    policy = DisclosurePolicy(min_transition_count=0)
+    settings = SiteSettings([url / "failing", url / "working"], rescan_interval_h=0, disclosure=policy)
+    with closing(SiteLogs(tmp_path, settings)) as logs:
+        logs.select_stem(STEM, CONFIG).fill_cache(10**6, b"")
+
+        def list_buffered_names():
+            return {clip.origin.path.stem for clip in logs.select_stem(STEM)._buffer.clips.values()}
+
+        assert list_buffered_names() == {"a", "deleted", "kept"}
+        bucket = S3Store(BUCKET, config=server.options, client_options={"allow_http": True})
+        bucket.delete(f"{url.key}/working/deleted.hdf5")
+        clear_caches(monkeypatch)
+        if fault == "missing bucket":
+            proxy.missing_bucket_pattern = "(/|%2F)failing"
+        else:
+            proxy.error_pattern, proxy.error_status = "(/|%2F)failing", fault
+        monkeypatch.setattr("coframe.site.site_logs.RESCAN_TIMEOUT_S", None)
+        logs.rescan_if_due()
+        assert list_buffered_names() == ({"kept"} if fault == "missing bucket" else {"a", "kept"})
 
 
 def test_garbage_collection_does_not_wait_for_an_hdf5_read(tmp_path, server, proxy):
@@ -402,7 +435,8 @@ def test_commands_take_urls(tmp_path, server, proxy):
     ("url", "variables", "error_type", "message"),
     [
         (f"s3://{BUCKET}/absent", {}, LogError, f"s3://{BUCKET}/absent does not exist"),
-        ("s3://absent-bucket/logs", {}, StoreUnavailableError, "NoSuchBucket"),
+        ("s3://absent-bucket/logs", {}, LogError, "s3://absent-bucket/logs does not exist"),
+        ("s3://absent-bucket", {}, LogError, "s3://absent-bucket does not exist"),
         (f"s3://{BUCKET}/logs", {"AWS_SECRET_ACCESS_KEY": "wrong"}, StoreUnavailableError, "403 Forbidden"),
         (f"s3://{BUCKET}/logs", {"AWS_ENDPOINT_URL": "127.0.0.1:1"}, StoreConfigError, "expected http://HOST"),
     ],

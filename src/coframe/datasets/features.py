@@ -2,7 +2,6 @@
 
 import struct
 from collections.abc import Callable, Iterator
-from contextlib import nullcontext
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -15,7 +14,7 @@ from coframe.datasets.clips import ClipFeatures, ClipKey, ClipOrigin, ClipReader
 from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key, describe_files, describe_metadata
 from coframe.datasets.episode_table import EpisodeTable
 from coframe.datasets.reader import LogError, MetadataReader, require_store
-from coframe.datasets.store import StorePath, parse_source
+from coframe.datasets.store import parse_source
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
 
@@ -34,8 +33,7 @@ def create_origin_check() -> Callable[[ClipOrigin], bool]:
 
     @lru_cache(None)
     def is_unchanged(origin: ClipOrigin) -> bool:
-        # Another thread's failed request must not invalidate the result for local files.
-        with require_store() if isinstance(origin.path, StorePath) else nullcontext():
+        with require_store(is_single_threaded=True):  # Another thread's failed request can be for another source.
             if origin.metadata_version is not None and origin.metadata_version != get_metadata_version(origin.path):
                 return False
             return describe_files(origin.files) == origin.files_version

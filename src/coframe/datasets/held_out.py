@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import safetensors.numpy
+import safetensors
 from numpy.typing import NDArray
 
 from coframe.datasets.assumptions import Ambiguity
@@ -36,10 +36,11 @@ from coframe.datasets.episode_keys import (
     get_modification_time,
 )
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode, derive_first_part_id
+from coframe.datasets.held_out_file import load_tensors, save_tensors
 from coframe.datasets.reader import LogError, is_transient_error, require_store
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import IntegrityError
-from coframe.storage.files import PRIVATE_FILE_MODE, lock_file, write_file_atomically
+from coframe.storage.files import lock_file
 
 MIN_EPISODE_COUNT = 8
 MIN_HELD_OUT_COUNT = 2
@@ -411,7 +412,7 @@ class HeldOutSplit:
             if not is_legacy or scope == BatchScope.ALL:  # Other batches still need the rules for release 0.3.0.
                 sides["key_version"] = np.array([_KEY_VERSION])
             check_requests()
-            write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
+            save_tensors(self._path, sides)
             return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys, unconfirmed)
 
     def hold_out_named_episodes(
@@ -458,8 +459,7 @@ class HeldOutSplit:
     def _replace_tensor(self, name: str, values: EpisodeKeys) -> None:
         """The write changes the file's time, which stands for `legacy_time_s` in a file of release 0.3.0."""
         legacy_time = {"legacy_time_s": np.array([self._load_keys().legacy_time_s])}
-        sides = safetensors.numpy.load(self._path.read_bytes()) | legacy_time | {name: values}
-        write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
+        save_tensors(self._path, load_tensors(self._path) | legacy_time | {name: values})
 
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
         """Whether the files of the one `episode` now hold an episode of that side. Raises a transient LogError."""
@@ -505,7 +505,7 @@ class HeldOutSplit:
         if not self._path.exists():
             return _StoredKeys(np.empty(0, np.uint64), np.empty(0, np.uint64), no_contents, False)
         try:
-            sides = safetensors.numpy.load(self._path.read_bytes())
+            sides = load_tensors(self._path)
             contents = sides.get("contents", no_contents)  # Release 0.4.0 stored no key of the rounded actions.
             contents = np.pad(contents, [(0, 0), (0, no_contents.shape[1] - contents.shape[1])], "edge")
             keys = _StoredKeys(sides["training"], sides["held_out"], contents, "key_version" not in sides)
@@ -521,7 +521,7 @@ class HeldOutSplit:
                 unconfirmed_ids=sides.get("unconfirmed_ids", keys.unconfirmed_ids),
                 is_hashed=bool(np.any(sides.get("is_hashed", False))),
             )
-        except (safetensors.SafetensorError, KeyError) as error:
+        except (safetensors.SafetensorError, KeyError, ValueError) as error:
             raise IntegrityError(
                 f"{self._path} is unreadable: {error}; delete it to choose the held-out episodes again"
             ) from error

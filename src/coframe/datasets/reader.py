@@ -174,17 +174,21 @@ def is_transient_error(error: LogError) -> bool:
 
 
 @contextmanager
-def require_store() -> Iterator[Callable[[], None]]:
+def require_store(is_single_threaded: bool = False) -> Iterator[Callable[[], None]]:
     """Replace the block's result or error with StoreUnavailableError if any request to a store failed meanwhile.
 
-    A block that writes its result calls the yielded check first.
+    A block that writes its result calls the yielded check first. With `is_single_threaded`, the block sends all of
+    its requests from this thread, and other threads' failures are ignored.
     """
 
+    def get_failure_count() -> int:
+        return FailedRequests.thread_count.get() if is_single_threaded else FailedRequests.count
+
     def check_requests() -> None:
-        if FailedRequests.count != failure_count:
+        if get_failure_count() != failure_count:
             raise StoreUnavailableError(FailedRequests.latest_cause)
 
-    failure_count = FailedRequests.count
+    failure_count = get_failure_count()
     try:
         yield check_requests
     except (LogError, OSError):

@@ -4,8 +4,9 @@ import atexit
 import math
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
-from contextlib import AbstractContextManager, closing
+from contextlib import AbstractContextManager, closing, suppress
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -232,17 +233,31 @@ class LogSource:
                 self._unfinished_refill_count = count
                 self._start_refill(partial(self._refill_buffer, count, create_generator(seed)))
 
-    def iterate_changed_clips(self, uses_store: bool) -> Iterator[ClipKey]:
-        """Yield the buffered clips whose files were changed or deleted. Without `uses_store`, only local ones."""
+    def iterate_changed_clips(self, is_selected: Callable[[Path], bool] = lambda _: True) -> Iterator[ClipKey]:
+        """Yield the buffered clips whose files were changed or deleted, of the recordings that `is_selected`."""
         with self._buffer_lock:
             origins = [(key, clip.origin) for key, clip in self._buffer.clips.items() if clip.origin]
         is_unchanged = create_origin_check()
         for key, origin in origins:
-            if (uses_store or not isinstance(origin.path, StorePath)) and not is_unchanged(origin):
+            if is_selected(origin.path) and not is_unchanged(origin):
                 yield key
 
+    def iterate_changed_store_clips(self, gate: BackgroundGate) -> Iterator[ClipKey]:
+        """Like `iterate_changed_clips` for each source in a store, up to its first failed request. It can block."""
+
+        def is_in_source(source: Path, path: Path) -> bool:
+            return not gate.is_closed and path.is_relative_to(source)
+
+        for source in self.logs.listing.sources:
+            if isinstance(source, StorePath):
+                with suppress(StoreUnavailableError):
+                    yield from self.iterate_changed_clips(partial(is_in_source, source))
+
     def remove_changed_local_clips(self) -> None:
-        for key in self.iterate_changed_clips(uses_store=False):
+        self.remove_clips(self.iterate_changed_clips(lambda path: not isinstance(path, StorePath)))
+
+    def remove_clips(self, keys: Iterable[ClipKey]) -> None:
+        for key in keys:
             with self._buffer_lock:
                 self._buffer.remove_clip(key)
 

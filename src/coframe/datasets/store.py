@@ -14,6 +14,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from contextvars import ContextVar
 from datetime import timedelta
 from functools import lru_cache
 from itertools import islice
@@ -47,6 +48,7 @@ _LISTED_CHUNK_SIZE = 50  # That of obstore.
 _ENTRY_OVERHEAD = 512  # About the bytes of a cache entry besides its content.
 _MAX_CACHED_STATUS_COUNT = 16_384
 _STATUS_LIFETIME_S = 10.0
+_MISSING_BUCKET_CODE = "<Code>NoSuchBucket</Code>"  # A listing's 404 without it can be a proxy's, and is a failure.
 _URL = re.compile(r"([a-zA-Z][a-zA-Z0-9+.-]*)://([^/]*)(.*)", re.DOTALL)
 _CREDENTIAL_VARIABLES = (
     "AWS_ACCESS_KEY_ID",
@@ -75,6 +77,7 @@ class FailedRequests:
 
     count, latest_cause = 0, ""
     object_count = 0  # Failures of single objects. A result without those objects is valid, but must not be cached.
+    thread_count = ContextVar("failed_request_count", default=0)  # The part of `count` that this thread caused.
 
 
 class ObjectStatus(NamedTuple):
@@ -206,9 +209,9 @@ class StorePath(PosixPath):
         for _ in range(_OBJECT_RETRY_COUNT + 1):
             try:
                 return request(store)
-            except FileNotFoundError:
-                raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(self)) from None
             except Exception as error:
+                if isinstance(error, FileNotFoundError) or _MISSING_BUCKET_CODE in str(error):
+                    raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(self)) from None
                 cause = f"a request for {self} failed: {summarize_error(error)}"
                 if is_object and type(error).__name__ == "PermissionDeniedError":
                     # If the credentials still permit a listing, this object is forbidden or archived. No retry helps.
@@ -218,6 +221,7 @@ class StorePath(PosixPath):
                 if not is_object or type(error).__name__ == "PreconditionError" or not self._serves_other_object(store):
                     FailedRequests.latest_cause = cause
                     FailedRequests.count += 1
+                    FailedRequests.thread_count.set(FailedRequests.thread_count.get() + 1)
                     raise OSError(errno.EIO, cause) from error
         FailedRequests.object_count += 1
         raise ObjectError(errno.EIO, f"the store serves other objects, but {cause}")
@@ -236,8 +240,9 @@ class StorePath(PosixPath):
                 return _convert_status(self.send_request(lambda store: store.head(self.key), is_object=True))
             except (FileNotFoundError, ObjectError) as error:
                 is_absent = isinstance(error, FileNotFoundError)
-        if next(self.list_objects(), None) or not self.key:
-            return ObjectStatus(stat.S_IFDIR)
+        with suppress(FileNotFoundError):  # The bucket does not exist.
+            if next(self._list_bucket_objects(), None) or not self.key:
+                return ObjectStatus(stat.S_IFDIR)
         return None if is_absent else self._find_listed_status()
 
     def stat(self, *, follow_symlinks: bool = True) -> Any:
@@ -266,8 +271,13 @@ class StorePath(PosixPath):
     def list_objects(self, after: str = "") -> Iterator[tuple[str, ObjectStatus]]:
         """Yield the name, relative to this prefix, of each object that follows the name `after`, in key order.
 
-        A name need not be `is_valid_key`. That of this directory's own marker is empty.
+        A name need not be `is_valid_key`. That of this directory's own marker is empty. A missing bucket has none.
         """
+        with suppress(FileNotFoundError):
+            yield from self._list_bucket_objects(after)
+
+    def _list_bucket_objects(self, after: str = "") -> Iterator[tuple[str, ObjectStatus]]:
+        """Like `list_objects`, but raises FileNotFoundError if the bucket does not exist."""
         prefix = self.key and f"{self.key}/"
         items = self.send_request(lambda store: _iterate_objects(store, self.key, after and prefix + after))
         while chunk := self.send_request(lambda _: list(islice(items, _LISTED_CHUNK_SIZE))):

@@ -21,6 +21,7 @@ from coframe.audit.disclosure import DisclosureError
 from coframe.concurrency.background import BackgroundGate
 from coframe.datasets import LogError, Logs, LogSource
 from coframe.datasets.catalog import Catalog
+from coframe.datasets.clips import ClipKey
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.episode_units import UnitAmbiguityFile
 from coframe.datasets.held_out import HeldOutSplit
@@ -137,6 +138,8 @@ class SiteLogs:
         self._indexed_at = time.monotonic()
         self._rescan: _Rescan | None = None
         self._rescan_problem: str | None = None
+        self._store_check: _Rescan | None = None  # Examines the buffer's recordings in stores while rescans fail.
+        self._changed_clip_keys: list[ClipKey] = []  # What it has found. Only it appends.
         self._needs_listing = False  # The index was discarded, and a stored or partial listing can be the cause.
         self._source: LogSource | None = None
         self._stem: Stem | None = None
@@ -225,13 +228,36 @@ class SiteLogs:
             self._rescan.thread.join(RESCAN_TIMEOUT_S if index.logs.listing.is_complete else 0)
             self._finish_rescan()
         self._handle_store_outage()
+        self._check_store_clips()
         self._save_usage()
+
+    def _is_rescan_blocked(self) -> bool:
+        sources = filter(None, (self._source, self._rescan.source)) if self._rescan else ()
+        return bool(self._rescan_problem) or any(source.is_waiting_for_store for source in sources)
 
     def _handle_store_outage(self) -> None:
         """Deleted local recordings must leave the buffer, also while a store keeps a due rescan from ending."""
-        sources = filter(None, (self._source, self._rescan.source)) if self._rescan else ()
-        if self._source and (self._rescan_problem or any(source.is_waiting_for_store for source in sources)):
+        if self._source and self._is_rescan_blocked():
             self._source.remove_changed_local_clips()
+
+    def _check_store_clips(self) -> None:
+        """Do the same for the stores that work. A request can block, so a thread sends them, and this one removes."""
+
+        def find_changed_clips(source: LogSource, check: _Rescan) -> None:
+            for key in source.iterate_changed_store_clips(check.gate):
+                self._changed_clip_keys.append(key)
+
+        if (source := self._source) is None:
+            return
+        if self._store_check is None and self._is_rescan_blocked():
+            self._store_check = _Rescan(partial(find_changed_clips, source))
+            self._store_check.thread.join(RESCAN_TIMEOUT_S if self._rescan is None else 0)
+        if (check := self._store_check) is not None:
+            if not check.thread.is_alive():
+                self._store_check = None
+            source.remove_clips(self._changed_clip_keys.pop() for _ in range(len(self._changed_clip_keys)))
+            if check.error is not None:
+                raise check.error
 
     def reload_camera(self) -> None:
         """Replace the source if the stored camera adapter has changed. No round may be sampling."""
@@ -257,7 +283,7 @@ class SiteLogs:
             needs_batch
             or catalog.derive_fingerprint() != index.catalog.derive_fingerprint()
             or (self._settings.logs.held_out and catalog.list_links() != index.catalog.list_links())
-            or any(source.iterate_changed_clips(uses_store=True))  # The listing lacks the files of data sets.
+            or any(source.iterate_changed_clips())  # The listing lacks the files of data sets.
         ):
             wait_for_refill()
             rescan.index = self._build_index(catalog)
@@ -511,6 +537,9 @@ class SiteLogs:
             yield
 
     def close(self) -> None:
+        if self._store_check is not None:
+            self._store_check.stop()
+            self._store_check, self._changed_clip_keys = None, []
         if self._rescan is not None:
             self._rescan.stop()
             self._rescan, self._indexed_at = None, -math.inf
