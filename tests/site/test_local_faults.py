@@ -25,6 +25,7 @@ from coframe.concurrency.retries import RetryPolicy
 from coframe.datasets.disk_cache import MIN_FREE_SIZE, DiskCache
 from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
+from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -44,6 +45,20 @@ from tests.site.test_agent import run_audited_round, start_agent
 from tests.site.test_client import run_declined_round
 from tests.site.view_logs import write_view_logs
 
+SEARCH_WAIT_MS = MAX_WAIT_MS - 1
+
+
+@pytest.fixture(autouse=True)
+def mark_search_requests(monkeypatch):
+    """The search for lost blobs awaits an open round's outcome too, and can start before the audit."""
+    monkeypatch.setattr("coframe.site.kept_rounds.MAX_WAIT_MS", SEARCH_WAIT_MS)
+
+
+def has_requested_outcome(nodes, round_number):
+    prefix = f"/v1/rounds/{round_number}/outcome?wait_ms="
+    targets = (target for node in nodes for target in node.targets)
+    return any(target.startswith(prefix) and target != f"{prefix}{SEARCH_WAIT_MS}" for target in targets)
+
 
 async def stop_agent(agent):
     agent.cancel()
@@ -53,8 +68,7 @@ async def stop_agent(agent):
 async def run_daemon_round(pool, nodes, directory, agent):
     """Run one round for a running daemon, and return its history entry."""
     number = pool.open_round().round_number
-    target = f"/v1/rounds/{number}/outcome"
-    await wait_until(lambda: agent.done() or any(item.startswith(target) for node in nodes for item in node.targets))
+    await wait_until(lambda: agent.done() or has_requested_outcome(nodes, number))
     pool.end_round()
     await wait_until(
         lambda: (
@@ -284,7 +298,7 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
         agent = asyncio.create_task(run_daemon())
 
         def has_decided(agent=agent):
-            return agent.done() or any("/rounds/2/outcome" in target for node in nodes for target in node.targets)
+            return agent.done() or has_requested_outcome(nodes, 2)
 
         if name.name == "credentials.json":  # With another address or key, the daemon never reaches the round.
             await asyncio.wait([agent], timeout=2)
