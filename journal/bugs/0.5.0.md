@@ -235,7 +235,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | known 58 | open | [honest-weights](../honest-weights.md), [learning-attempts](../learning-attempts.md) |
 | known 59 | fixed in part | [late-audits](../late-audits.md), [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
 | known 60 | fixed in part | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
-| known 61 | fixed | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
+| known 61 | fixed in part | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
 | known 62 | fixed in part | [late-audits](../late-audits.md), [large-budgets](../large-budgets.md) |
 | known 63 | open | [site-cannot-recompute-revision](site-cannot-recompute-revision.md) |
 | known 64 | open | [checking-node-gil](../checking-node-gil.md) |
@@ -252,7 +252,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | known 75 | fixed in part | [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
 | known 76 | open | [case-scripts](../case-scripts.md) |
 | known 77 | fixed: each run lists its skips | [changed-tests-0.6.0](../changed-tests-0.6.0.md) |
-| fourth clients 3 | fixed for auditors | [unlisted-reader-reads-reports](unlisted-reader-reads-reports.md) |
+| fourth clients 3 | fixed in part | [unlisted-reader-reads-reports](unlisted-reader-reads-reports.md) |
 | fourth operator 4 | fixed | [later-backup-keeps-lost-report](later-backup-keeps-lost-report.md) |
 | A lead, or a find in or during a fix | fixed | [restored-disks-serve-abandoned-record](restored-disks-serve-abandoned-record.md) |
 | A lead, or a find in or during a fix | fixed | [key-sets-in-a-recovery](key-sets-in-a-recovery.md) |
@@ -343,4 +343,5 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed | [later-root-and-trial-key-set](later-root-and-trial-key-set.md) |
 | A lead, or a find in or during a fix | fixed | [interrupted-join-blocks-recovery](interrupted-join-blocks-recovery.md) |
 | A lead, or a find in or during a fix | fixed | [shed-connections-time-out-audits](shed-connections-time-out-audits.md) |
+| fourth core 4 | open | [restore-loses-newest-round](restore-loses-newest-round.md) |
 | fourth operator 1 | open | [restore-loses-newest-round](restore-loses-newest-round.md) |

@@ -1,8 +1,8 @@
 # A restore loses a round that has only just ended (open)
 
-**ID:** `fourth operator 1`.
+**ID:** `fourth operator 1` and `fourth core 4`.
 
-**Found by:** a model testing the operator's tools, on real processes.
+**Found by:** a model testing the operator's tools, on real processes. One testing the core saw it too, in 2 of 9 random rollbacks.
 
 **How it shows.** All disks are lost just after a round's end. The restore keeps the revision, but its round reads `round_lost`, `replay` needs `--allow-lost-rounds`, and the open round after it is lost too. A loss 5 s later costs nothing.
 

@@ -10,9 +10,17 @@ from coframe.storage.blobs.status import STATUS_FILE_NAME, read_maintenance_stat
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.support.waiting import wait_until
 
+ARCHIVE_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="raised-retention-reports-loss: an emptied archive looks the same"
+)
 
-@pytest.mark.parametrize("pool", ["v2", "v3"], indirect=True)
-async def test_deltas_that_the_earlier_release_has_deleted_are_not_lost(pool):
+
+@pytest.mark.parametrize(
+    ("pool", "has_archive"),
+    [("v2", False), ("v3", False), pytest.param("v3", True, marks=ARCHIVE_MARK)],
+    indirect=["pool"],
+)
+async def test_deltas_that_the_earlier_release_has_deleted_are_not_lost(pool, has_archive):
     node_directory = pool.directory / "pool" / "node-0"
 
     def set_retention(round_count: int) -> None:
@@ -39,6 +47,11 @@ async def test_deltas_that_the_earlier_release_has_deleted_are_not_lost(pool):
     (status_path := node_directory / "data" / "blobs" / STATUS_FILE_NAME).unlink()
     async with run_old_node(pool.directory, pool.release):  # Its first pass overwrites the stored retention.
         await wait_until(has_finished_pass)
+    if has_archive:
+        (archive_directory := pool.directory / "archive").joinpath("v1").mkdir(parents=True)
+        settings = read_settings(node_directory)
+        storage = replace(settings.storage, archive_url=str(archive_directory))
+        save_settings(node_directory, replace(settings, storage=storage))
     status = {}
     async with pool.run_node():
         await wait_until(is_checked)
