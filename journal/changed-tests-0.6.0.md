@@ -18,6 +18,9 @@ A model that wrote none of the product's changes traced each failure of the full
 | `test_forced_election_replaces_a_healthy_leader_unless_its_term_is_old` | The chosen follower could lack the last write, and then gets no vote. Behind a link of 300 ms it lost three elections of three. | It first reads through that follower, which then won all three. |
 | `test_maintenance_status` | The documented vector lacked two new fields. | It has them, and the test also reads the earlier vector. |
 | `test_printed_commands_lead_from_a_new_pool_to_its_restore` | **The product:** `pool restore` printed a second command, for trials only, in the form of the one to run. | None |
+| `test_site_anonymity.py`, in version 5 | A directory that 0.5.0 has used [must now be claimed](bugs/enrollment-missing-from-log.md#directories-of-earlier-releases), as step 1 of the changelog's upgrade says. | It runs that step, `pool reconcile --no-other-copies`. |
+| `test_previous_address_cancels_a_move_if_the_pool_has_a_quorum` | It read the target as a call's last argument, and `is_forced` now follows it. | It reads the fourth. |
+| `test_damage_to_any_file_fails_no_audit_and_accuses_no_pool` | It ended the round at the first request for the outcome. A damaged `epoch.json` starts the search for lost blobs, which now sends that request too, before the audit. | It ignores the search's request. The search still runs, and the audit must still pass. |
 
 `test_overview_shows_lost_blobs_and_a_full_disk` had not failed, but its sites could return the deltas too, and now keep none.
 
@@ -45,6 +48,22 @@ The [eight points](changed-tests-0.5.0.md#still-weaker) of 0.5.0:
 | A cancelled revert omits the shares | Unchanged: the comparison is exact, and the format starts the shares again. |
 | Rounds that 0.2.0 had expired | **Open.** The test needed running nodes of 0.2.0. `test_raised_retention.py` has the stored case as an expected failure. |
 | The killed upload waits for its mirror | **Open.** The mirror is asynchronous, so no bound holds for one that lags. |
+
+## The last fixes' changes to existing tests
+
+Each was read by a model that wrote none of them. Changes that only add a case or an assertion, or follow a signature, are not listed.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `test_signed_endpoint`, `test_route_access.py` | A revoked site may use `lost-blobs`. | Yes. That is [the fix](bugs/revoked-site-cannot-return-deltas.md), and `test_revoked_and_replaced_keys_return_only_their_own_deltas` bounds it. |
+| `test_only_the_used_directory_of_an_earlier_release_becomes_the_original` | Two tests replace it, and a directory of 0.5.0 is no original. | Stricter |
+| `test_restore_before_an_unstored_appointment_resumes_once_every_member_has_answered` | It was an expected failure. | Stricter: it also requires the wait for the last site, and no discontinuity. |
+| The expected failures of `test_raised_retention.py` and `test_ledger_catalog.py` | `test_unrecorded_retention.py` replaces them. | Yes for the status, which now comes from real nodes of 0.2.0 and 0.3.0. It has one node, so no replacement runs, and it does not require an expired round, [which no record gives](bugs/raised-retention-reports-loss.md#without-any-record). |
+| `test_oldest_rounds_are_removed` | A site that was offline keeps its rounds. | Yes. `test_no_round_is_removed_for_its_age_during_the_search` has the removal by age. |
+| `test_retention_that_starts_at_a_lost_report_blocks_no_restore_or_backup` | The site keeps no rounds, since it would now return the report. | Yes: the report stays lost, as before. |
+| `upgraded_pool.py`, `test_replicated_upgrade.py` | They claim the directory of 0.5.0. | Yes. The second runs the documented command. |
+| `test_wrong_url_or_variable_names_the_cause` | A missing bucket "does not exist", and is no outage. | Yes. That is [the fix](bugs/deleted-store-recordings-stay-in-buffer.md), and a new test requires that 403, 503 and any other 404 remove nothing. |
+| `test_restore_retires_the_lost_disks_only_for_its_output` | It became an expected failure. | Its assertions are unchanged. [The fix was withdrawn](bugs/restore-keeps-lost-certificates.md), and the README lists the issue. |
 
 ## The upgrade from 0.5.0
 
