@@ -10,7 +10,9 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A host that rewrites a slot faster than another node's watch can get [a second draw](one-host-knows-audit-seeds.md) from that node.
 - Sampled logs can score a new episode whose near copy they have trained on. The check for flipped signs was tried on one real task only.
 - No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.
-- [Round copies](restore-loses-ended-rounds.md) never ran with `full`.
+- A second restore from the same backup, after one that lost [the newest round](restore-loses-newest-round.md), may lose all later rounds. A backup from before the sites upgraded lost all 12 later reports. The latter was seen.
+- A site's `_defer_outcome` deletes the trace without a late audit. A pending commitment keeps its vote after `report_errors = false`. In sampled logs, `site disclosure --data SUBDIRECTORY` may cache held-out episodes as training clips.
+- `site run --rounds 1` may exit without an export if the pool has moved on before it first asks for the head.
 - Beside one unusual honest site, the review of version 6 [spares a made-up coalition](coalition-penalizes-honest-sites.md) that version 5 penalizes. Seen.
 - Five of 8 honest sites with half the contrast raised the error in 15 of 15 rounds, and `pool explain` had no known cause. In larger pools, [a growth or a recipe change](../long-runs.md#results) can raise it by 0.02 for a round. Seen.
 - The sites' round copies can hide a loss on the nodes from an older case script, as they did from `stale_survivor_loses_deltas.py`.
@@ -28,6 +30,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A balancer that hashes the source address returns a site to a hung node on every connection.
 - After `pool revert` to a much older revision, the sites object until they regain their lowest error.
 - After a rejoin in the same directory with a stopped daemon, the status asks for the daemon with the replaced key, which the join has deleted.
+- An administrator who was idle while all nodes moved knew no address, and a restore then waited for it. With seven nodes, the margin took over 60 s to return after damage. Both seen.
 - 10-bit gray LeRobot video is refused with no override.
 - After one wrong refusal, each retry of an answer starts at offset 0. On a full disk, the copy after a growth leaves a partial `best-weights.bin`.
 - While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
@@ -36,9 +39,10 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 ## Access and messages
 
 - `replay --allow-lost-rounds` fails at [a lost report](later-backup-keeps-lost-report.md), and advises that option. Seen.
+- The `pool status` that founds a pool can name nodes as unavailable, and blobs as unreadable, that work seconds later. A replaced machine keeps its predecessor's notice of wrong results for up to 16 rounds. Both seen.
 - Seen: a rollback before a final rotation left an unused `credentials.next.json` at the site.
 
 ## Not tried
 
-Expired certificates, cgroup memory limits, a site that uploads wrong weights in a recovery, power loss, `finetune`, `full` and `large` with restores, Amazon S3 and role credentials, `/ready` during node changes,
+Expired authorities, a site that uploads wrong weights in a recovery, power loss, `large` with restores, `full` near its sites' disk limit, Amazon S3 and role credentials,
 and concurrent repair with an archive or nearly full disks.
