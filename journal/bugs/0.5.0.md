@@ -337,6 +337,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | A lead, or a find in or during a fix | fixed in part | [other-task-resembles-flipped-sign](other-task-resembles-flipped-sign.md) |
 | A lead, or a find in or during a fix | open | [public-episodes-stall-small-pool](public-episodes-stall-small-pool.md) |
 | A lead, or a find in or during a fix | fixed | [late-audit-keeps-offense](late-audit-keeps-offense.md) |
+| A lead, or a find in or during a fix | fixed | [A later auditor's backup](unlisted-reader-reads-reports.md) |
 | A lead, or a find in or during a fix | fixed | [promise-outlives-its-era](promise-outlives-its-era.md) |
 | A lead, or a find in or during a fix | fixed | [unstored-appointment-outranks-final-log](unstored-appointment-outranks-final-log.md) |
 | A lead, or a find in or during a fix | fixed | [recovered-enrollment-counts-as-stored](recovered-enrollment-counts-as-stored.md) |

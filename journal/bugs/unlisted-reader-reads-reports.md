@@ -17,7 +17,7 @@
 An error report does not say whether its site has a list, and a new field would change a signed message. So that rule applies to every site.
 
 **Cost.** A new auditor sees a site's error only after the next revision. In a pool with a list, its replay starts one round later, since it reads the previous report. `pool explain` fails for the three rounds before a hidden report, and while the base revision is of one.
-Its backup lacks the hidden reports, and is refused while the newest is one.
+Its backup is refused unless the directory already has the hidden reports. At first it omitted them and succeeded. A model testing this change restored such a backup while the sites lacked their copies: every replay from round 1 failed, also a site's and with `--allow-lost-rounds`.
 
 **Open.** An unlisted administrator still reads all of this. A report is one hashed blob, so a backup needs it whole, and a restore that replaces the administrator's key makes that one a later reader: with the same rule, the pool's only administrator could never
 back up its earlier rounds again. Any reader also sees the site's membership and present standing, which each later roster and report has, and which a replay checks. A site of 0.5.0 can send one more error report before it declines a round.

@@ -175,6 +175,9 @@ def test_site_declines_an_unlisted_reader_which_never_gets_its_earlier_deltas(po
         for blob in report.list_submitted_blobs():  # The update less the other site's delta would be the listed one.
             assert is_readable(pool, auditor, blob) is expected and is_readable(pool, pool.admin_directory, blob)
     assert is_readable(pool, directory, listed.submissions[0].payload)
+    with expect_refusal(Reason.FORBIDDEN, "a backup needs every report, so use an administrator's credentials"):
+        pool.run_command("backup", pool.directory / "backup", member_directory=auditor)
+    pool.run_command("backup", pool.directory / "backup", "--no-submissions")  # It has the hidden report.
     backup = pool.run_command("backup", pool.directory / "backup", "--json", member_directory=auditor)
     assert json.loads(backup)["missing_blob_count"] >= len(listed.list_submitted_blobs())
 

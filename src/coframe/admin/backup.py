@@ -246,7 +246,6 @@ class _BlobCopier:
         self._remaining_scrub_bytes = SCRUB_BYTES
         self.missing_blobs: set[BlobRef] = set()  # Without submissions too.
         self.missing_submission_count = 0
-        self._withheld_reports: dict[BlobRef, RefusalError] = {}
 
     def _has_intact_copy(self, blob: BlobRef, is_sampled: bool) -> bool:
         with suppress(OSError, IntegrityError):
@@ -288,8 +287,9 @@ class _BlobCopier:
         except RefusalError as error:
             is_withheld = error.reason is Reason.FORBIDDEN and blob.round_number > 0  # From a later reader.
             if is_withheld and blob.kind is BlobKind.RECORD:
-                self._withheld_reports[blob] = error
-            elif error.reason is not Reason.NOT_FOUND and not (is_withheld and blob.kind is BlobKind.SUBMISSION):
+                message = f"a backup needs every report, so use an administrator's credentials: {error.message}"
+                raise RefusalError(Reason.FORBIDDEN, message) from error
+            if error.reason is not Reason.NOT_FOUND and not (is_withheld and blob.kind is BlobKind.SUBMISSION):
                 raise
             is_saved = False
         if not is_saved:
@@ -326,8 +326,6 @@ class _BlobCopier:
     async def save_required_blobs(self, blobs: list[BlobRef]) -> None:
         await self.save_blobs(blobs)
         if lost_blob := next((blob for blob in blobs if blob in self.missing_blobs), None):
-            if lost_blob in self._withheld_reports:
-                raise self._withheld_reports[lost_blob]
             content = "the weights" if lost_blob.kind is BlobKind.REVISION else "a record"
             raise IntegrityError(
                 f"this backup could not be restored, because the pool has lost {content} of round "
