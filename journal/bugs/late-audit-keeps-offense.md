@@ -15,6 +15,11 @@
 
 The pass stays out of commitments in a pool of one region, where one revoked node key could forge it.
 
+**The carried pass first cleared a forger too.** A model testing this fix showed it on real processes. The pass names a round and a site, and no commitment. A site passed the late audit of a skipped round while the other sites were down,
+and a rollback reopened that round. The site abandoned the audit of another delta there, and the old signatures removed the offense. Now a node gives out the signatures only once the round's end is final, as it does the secret.
+Until then the pass counts through its record alone, and each confirmation waits up to 5 s. Naming the commitment was not tried: a standing lacks its hash, so each report would read the earlier one.
+The test is `test_site_gets_the_signatures_of_a_pass_only_once_the_end_of_its_round_is_final`.
+
 **Tests.** The three former expected failures in `tests/deterministic/test_late_audits.py`, and a test of signatures from one region, another round or another site. `test_region_keys.py` checks the deal.
 `tests/administration/test_late_audit.py` has the restore, the retention, the erased record and the restart on real nodes.
 

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Awaitable, Callable
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from coframe.client.connection import BALANCED_ATTEMPT_COUNT
 from coframe.client.late_audit import complete_late_audit
 from coframe.client.transport import PoolClient
-from coframe.node.api import late_audit_routes
+from coframe.node.api import blob_access, late_audit_routes
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX, select_passed_sites
@@ -308,6 +309,17 @@ def test_commitment_with_other_signatures_removes_no_charge(signed_pass):
         assert list_passed_sites(message, (0, 1 if signed_pass == "one region" else 2)) == ()
 
     run_rounds((Behavior.SILENT, Behavior.HONEST), 2, act_as_site=commit_with_signatures)
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+def test_site_gets_the_signatures_of_a_pass_only_once_the_end_of_its_round_is_final(monkeypatch, is_final):
+    """After a rollback that reopens the skipped round, they would clear the timeout of another delta."""
+    monkeypatch.setattr(blob_access, "wait_for_final_end", AsyncMock(return_value=is_final))
+    drop_answers(monkeypatch, "honest0", 0, last_round=1)
+    reports = run_rounds((Behavior.HONEST,), 3)
+    assert reports[0].skip is not None and "honest0" in reports[0].standings and reports[-1].standings == {}
+    commitments = [item.commitment.message for report in reports for item in report.submissions]
+    assert any(commitment.late_audit_signatures for commitment in commitments) == is_final
 
 
 def grow_and_stop_nodes(stopped_indices: tuple[int, ...]) -> Callable[[SimulatedPool], Awaitable[None]]:

@@ -46,7 +46,7 @@ class LateAuditStatus(Message, frozen=True):
     proofs: tuple[ChallengeProof, ...]  # Of each released challenge.
     needs_transcript: bool  # The region of the answering node has not signed the ``LateAuditPass``.
     has_passed: bool  # The threshold of regions has, so a report will remove the charge.
-    attestation: Signed[LateAuditPass] | UnsetType = UNSET  # With ``has_passed``.
+    attestation: Signed[LateAuditPass] | UnsetType = UNSET  # With ``has_passed``, once the round's end is final.
 
 
 def is_pass_signed(trust_root: TrustRoot, expected: LateAuditPass, signatures: PassSignatures) -> bool:

@@ -4,10 +4,11 @@ import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
+from coframe.node.api.blob_access import authorize_secret
 from coframe.node.api.calls import SITE_ROLE, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.keys.node_keys import NodeKeys
@@ -91,11 +92,19 @@ def _has_passed(keys: NodeKeys, progress: _Progress) -> bool:
     return audit.is_attested(keys.trust_root, progress.expected_pass, keys.trust_root.region_threshold)
 
 
+async def _select_attestation(context: ApiContext, progress: _Progress) -> Signed[LateAuditPass] | UnsetType:
+    """The pass names no commitment, so it would clear another delta's timeout if a rollback reopened the round."""
+    with suppress(RefusalError):
+        await authorize_secret(context, progress.report.record.round_number)
+        return progress.audit.attestation if progress.audit else UNSET
+    return UNSET
+
+
 async def _build_status(context: ApiContext, progress: _Progress) -> LateAuditStatus:
     keys, report, commitment = context.runtime.keys, progress.report, progress.submission.commitment.message
     proofs = await context.admission.challenges.get_proofs(report.record, report.secret, commitment, progress.answers)
     has_passed = _has_passed(keys, progress)
-    attestation = progress.audit.attestation if has_passed and progress.audit else UNSET
+    attestation = await _select_attestation(context, progress) if has_passed else UNSET
     return LateAuditStatus(proofs, _needs_transcript(keys, progress), has_passed, attestation)
 
 
