@@ -12,3 +12,5 @@
 
 **Cost.** After each recovery, so also after a restart of all nodes, a site sends up to 128 requests instead of 3. The delay between intact rounds grows to 5 s, so 400 sites send about 80 a second for 10 minutes, by calculation.
 A loss behind 100 intact rounds is found after 8 minutes. Each site also holds one more long poll until that open round ends.
+
+**Limit.** A search that keeps failing never ends, so only the disk limits remove rounds. With one unreadable report on a single node, a site kept all 150 rounds and went on training. A cap on the count was not tried: it would delete unreturned deltas in a pool of short rounds.
