@@ -136,3 +136,45 @@ async def test_worker_is_flooded_while_it_refuses_many_strangers(api_node, monke
     assert slots.is_flooded()
     clock.now = request_slots.FLOOD_PERIOD_S
     assert not slots.is_flooded()
+
+
+@pytest.mark.parametrize("is_reconnecting", [False, True])
+def test_flood_ends_once_a_third_of_the_connections_are_not_refused(monkeypatch, is_reconnecting):
+    class Transport(asyncio.Transport):
+        """Unlike its base class, it supports weak references."""
+
+    monkeypatch.setattr(request_slots, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    slots = request_slots.RequestSlots()
+    for _ in range(request_slots.FLOOD_REFUSAL_COUNT):
+        slots.record_connection()
+        slots.record_anonymous_refusal(transport := Transport())
+    assert slots.is_flooded()
+    for _ in range(request_slots.FLOOD_CONNECTION_COUNT // 2):
+        slots.record_connection()  # A member's.
+        if is_reconnecting:
+            slots.record_connection()
+            transport = Transport()
+        slots.record_anonymous_refusal(transport)
+    assert not slots.is_flooded()
+
+
+def test_queue_takes_at_most_a_quarter_of_the_file_descriptors(monkeypatch):
+    monkeypatch.setattr(listener_module.resource, "getrlimit", lambda _: (40, 40))
+    queue_sizes, pop_connection = [], listener_module._AddressQueue.pop_connection
+
+    def record_queue_size(queue):
+        queue_sizes.append(queue.size)
+        return pop_connection(queue)
+
+    async def accept_connections():
+        with socket.create_server(("127.0.0.1", 0), backlog=2 * CONNECTION_COUNT) as listener, ExitStack() as stack:
+            for _ in range(CONNECTION_COUNT):
+                stack.enter_context(socket.create_connection(listener.getsockname())).close()
+            with accept_in_batches(listener.fileno(), asyncio.Protocol):
+                async with asyncio.timeout(60):
+                    while len(queue_sizes) < CONNECTION_COUNT:
+                        await asyncio.sleep(0)
+
+    monkeypatch.setattr(listener_module._AddressQueue, "pop_connection", record_queue_size)
+    uvloop.run(accept_connections())
+    assert max(queue_sizes) == 10

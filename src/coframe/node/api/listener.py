@@ -6,6 +6,7 @@ milliseconds, so the sites that leave a failed node would wait for seconds behin
 
 import asyncio
 import os
+import resource
 import select
 import socket
 from collections import OrderedDict, deque
@@ -18,6 +19,7 @@ from coframe.storage.congestion import measure_receive_idle_time
 ACCEPT_BATCH_SIZE = 16  # Their handshakes delay the established connections by about 40 ms.
 OVERLOADED_BATCH_SIZE = 2
 MAX_QUEUE_SIZE = 4096  # Each holds a file descriptor. Further ones wait in the kernel's queue.
+DESCRIPTORS_PER_QUEUED_CONNECTION = 4  # The queue takes at most a quarter of RLIMIT_NOFILE.
 MAX_SHED_COUNT = 1024  # In one batch. Each takes about 10 microseconds.
 MAX_QUEUE_TIME_S = 4.0  # Well below the 10 s after which a site abandons a probe.
 
@@ -67,6 +69,8 @@ def accept_in_batches(
     """
     loop, queue = asyncio.get_running_loop(), _AddressQueue()
     next_batch: asyncio.Handle | None = None
+    descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    max_queue_size = min(MAX_QUEUE_SIZE, descriptor_limit // DESCRIPTORS_PER_QUEUED_CONNECTION)
 
     def start_batch() -> None:
         nonlocal next_batch
@@ -86,7 +90,7 @@ def accept_in_batches(
 
     def accept_connections(listener: socket.socket) -> None:
         with suppress(OSError):
-            for _ in range(min(MAX_SHED_COUNT, MAX_QUEUE_SIZE - queue.size)):
+            for _ in range(min(MAX_SHED_COUNT, max_queue_size - queue.size)):
                 connection, address = listener.accept()
                 queue.add_connection(connection, address[0])
         if next_batch is None:

@@ -18,7 +18,9 @@ def record_caller(request: web.Request, is_member: bool) -> None:
     request[IS_MEMBER] = is_member
 
 
-def create_pause_middleware(on_anonymous_refusal: Callable[[], None] = lambda: None) -> Middleware:
+def create_pause_middleware(
+    on_anonymous_refusal: Callable[[asyncio.BaseTransport | None], None] = lambda _: None,
+) -> Middleware:
     anonymous_count = 0
 
     @web.middleware
@@ -31,7 +33,7 @@ def create_pause_middleware(on_anonymous_refusal: Callable[[], None] = lambda: N
         is_anonymous = not request.get(IS_MEMBER, False)
         anonymous_count += is_anonymous
         if is_anonymous:
-            on_anonymous_refusal()
+            on_anonymous_refusal(request.transport)
         try:
             with suppress(ConnectionError):
                 await response.prepare(request)
