@@ -29,14 +29,18 @@ The controls, the variants that options select, the four checks and the scripts 
 
 ### Copies of the scripts
 
-Fourteen scripts run as their copies. Twelve came with their fixes: core 1, 6 (both) and 8 (the read error), operator 1, 3 and 4, follow-up 3, records 1, guards 1, pilot 1 and dependencies 6. Two are new, and nobody else has read them:
+Fourteen scripts run as their copies. Twelve came with their fixes: core 1, 6 (both) and 8 (the read error), operator 1, 3 and 4, follow-up 3, records 1, guards 1, pilot 1 and dependencies 6. Two are new:
 
 | Copy | Change | On 0.5.0 |
 |---|---|---|
 | `replay/replay_skips_authorization.py` | The forged record omits `region_keys`. The original's delta now fails its audit, since its last answer lacks the regions' proofs. | Exit 1: the replay matches |
 | `regions/slow_region_stalls_majority.py` | Each trial has a new pool, since [the leadership no longer returns](etcd-rules.md#results) to a region that was congested. The reference counts as 8 s at most, because the original once passed outages of 25 and 31 s. | Exit 1: 11.6, 14.2 and 23.7 s without a read |
 
-Their controls did not run.
+A model that wrote neither copy compared both with their originals:
+
+- **The replay's copy is as strict.** Its final check is unchanged, so a refusal for the missing `region_keys` would exit 2. On `2bc66a0c` or just before, the default, `--partial` and `--control` each exited 0, with a refusal that names the anchor's hash.
+- **The region's copy is as strict for a first congestion** (read, not run; its control has not run either). The faults, the durations and the eight trials are the same, and its limit is never higher than the original's.
+  It no longer congests a region that was cut off or congested before, as each of the original's trials did. A run with a lower `TRIAL_COUNT` is weaker: about every third trial shows the bug.
 
 **The sites' round copies can hide a loss on the nodes.** `without_round_copies.py` runs a script while its sites can keep none. Core 1 to 3 and 6 to 9, follow-up 1 and 6, and records 2 to 4 passed under it. Operator 2 and 6 ran without it.
 
