@@ -65,3 +65,26 @@ These are single runs on three cores of an overloaded machine, whose load averag
 | Decoding 8,000 transitions | 16.5 to 17.9 | 15.9, 18.6, 18.7 | 17.4, 17.8 |
 
 The search for changed copies reads each episode's actions once more. A first receipt needs two batches and 128,000 transitions, which gives about 5% more CPU time than with 0.5.0.
+
+## A million episodes on an idle machine
+
+The goal was a join in under a minute, and a first receipt as fast as on 0.5.0. **The join meets it, and the first receipt misses it by 14 s, or 12%, by the medians.**
+
+`taskset -c 0-3 python -m benchmarks.sites.large_logs LOGS --episodes 1000000`, with the six real episodes as `LOGS`. The releases alternated, 0.5.0 first, without a warm-up. The node shared the site's four virtual CPUs (AMD family 25, AVX2) of an otherwise idle machine. These are all the runs, in order.
+
+| | 0.5.0 | 0.6.0 (73659cb0) |
+|---|---|---|
+| `site join`, s | 11.2, 10.1, 9.5 | 13.5, 15.4, 13.1 |
+| First receipt, s | 119, 125, 119 | 137, 130, 133 |
+| Of which from `connecting` to `logs matched` in the site's log | 11, 11, 12 | At least 13, at least 13, 16 |
+| Peak RSS, MB | 697, 695, 700 | 707, 721, 716 |
+| Receipt after a kill, s | 27, 21, 28 | 9, 15, 13 |
+| Its peak RSS, MB | 616, 609, 612 | 681, 637, 626 |
+| CPU time of the whole command, with the pool's creation, s | 537, 556, 536 | 579, 563, 567 |
+
+The CPU time rose by 5.6%, as estimated above, but the wait rose by twice that share. The join and the first batch's matching are each about 4 s slower, which fits the second reading of the actions.
+Only the start of each log was kept, and it ended before `logs matched` in two runs. So about 10 s of the 14 are not attributed to a phase.
+
+The receipt after a kill is no gain. The two receipts add up to 145 to 147 s in all six runs, so the second probably waits for the same round to open.
+
+The manual had 105 s for a million episodes from one earlier run, and 14 s, 106 to 154 s and 708 MB for 1,000 episodes from three. Both predate these fixes, and 1,000 episodes were not timed again.
