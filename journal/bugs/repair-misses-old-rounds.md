@@ -19,4 +19,6 @@ Each row is one run on a shared machine, and the first is of an earlier commit.
 | Rounds | First shards | Rate | All shards |
 |---|---|---|---|
 | 250 | After 55 s | 0.9 rounds a second | After 341 s, during which 26 rounds ran |
-| 2,500 | Within 45 s | 1.4 rounds a second, over the first 220 | Not yet measured |
+| 2,500 | Within 45 s | 1.3 rounds a second | After 1,884 s, during which 140 rounds ran |
+
+So ten times the age took 5.5 times as long. The nodes reported a complete repair 67 s later.

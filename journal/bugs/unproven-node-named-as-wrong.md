@@ -10,6 +10,7 @@
 **Fix.** In one region, two nodes encode each stripe, so only the node of a wrong vote is named. A vote from prefetched sums now says so, and proves nothing about the partner. Both nodes then compute the result alone.
 If one is wrong, only it is named. If both are right, no result can tell a wrong export from a wrong import, so both are named, and each message says that the error is in one of the two.
 A vote that follows the commit cannot be tested: its node is named, with the same message (one of the four cases).
+The first version also named a partner that had the agreed result, if the round ended before its test. The search found that in seed 250302069. Such a partner is now only mentioned in the message.
 
 Verifying each export against a keyed checksum of the sender's sum would find the sender. It was not built: it adds two passes over the sum to each healthy round, to improve a message.
 

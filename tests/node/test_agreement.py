@@ -27,3 +27,14 @@ def test_wrong_vote_of_a_failed_attempt_names_only_its_node_in_one_region():
     for node_index, attempt_number, digest in ((0, 0, "wrong"), (1, 1, "right"), (2, 1, "right")):
         tally.add_vote(Vote(node_index, "a", (0, 1, 2), attempt_number, Mock(digest=digest)), True)
     assert tally.list_wrong_nodes() == {0}
+
+
+def test_untested_partner_with_the_agreed_result_is_not_named():
+    tally = Tally(2)
+    for node_index, region, plan_nodes, digest in (
+        (0, "a", (0,), "right"),
+        (1, "b", (1, 2), "right"),
+        (2, "b", (1, 2), "wrong"),
+    ):
+        tally.add_vote(Vote(node_index, region, plan_nodes, 0, Mock(digest=digest), len(plan_nodes) > 1), True)
+    assert (tally.list_wrong_nodes(), tally.list_possible_causes(2)) == ({2}, {1})

@@ -88,12 +88,13 @@ class Tally:
         return {index for plan_nodes in self._list_wrong_plans() for index in plan_nodes} - tested
 
     def list_wrong_nodes(self) -> set[int]:
-        """If no node of a wrong plan is proven wrong, name those that are not proven correct, or else all of them."""
+        """If no node of a wrong plan is proven wrong, name those with the least evidence of being correct."""
         if self._region_threshold == 1:  # Two nodes have encoded each stripe, and no node is tested alone.
             return {vote.node_index for vote in self._list_wrong_votes()}
         wrong, correct = self.list_proven_wrong_nodes(), _list_solo_nodes(self._list_correct_votes())
         unexplained = [set(nodes) for nodes in self._list_wrong_plans() if wrong.isdisjoint(nodes)]
-        return wrong.union(*(nodes - correct or nodes for nodes in unexplained))
+        agreeing = {vote.node_index for vote in self._list_correct_votes()}
+        return wrong.union(*(nodes - agreeing or nodes - correct or nodes for nodes in unexplained))
 
     def _list_wrong_plans(self) -> set[tuple[int, ...]]:
         correct_inputs = {vote.inputs for vote in self._list_correct_votes()}
