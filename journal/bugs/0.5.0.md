@@ -3,6 +3,16 @@
 Every bug that was found in 0.5.0 or in its fixes, with its outcome. Each entry says who found it, how it showed, the cause, the fix, the test and the cost. The README's [known issues](../../README.md#known-issues) describe what is open.
 An ID names a tester's report and a number in it. The reports named `second`, `third` and `fourth` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug. [The leads](0.5.0-leads.md) are listed apart.
 
+| Group | Found | Fixed | In part | Open |
+|---|---|---|---|---|
+| The first testers' bugs with a script | 94 | 88 | 6 | 0 |
+| Their other entries: the dashboard, the review, separate machines, and two that were only read | 28 | 25 | 3 | 0 |
+| `known` | 77 | 23 | 30 | 24 |
+| The later testers' bugs | 41 | 38 | 2 | 1 |
+| Leads, and finds in or during a fix | 91 | 85 | 5 | 1 |
+
+The second row includes eight entries that repeat a bug of the first. The last counts this table's rows, so it omits regressions that only their fix's entry describes.
+
 | ID | Outcome | Entries |
 |---|---|---|
 | guards 1 | fixed | [reissued-site-forks-chain](reissued-site-forks-chain.md) |
@@ -58,7 +68,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | replay 4 | fixed | [revoked-delta-filled](revoked-delta-filled.md) |
 | replay 5 | fixed | [reissued-site-cannot-replay](reissued-site-cannot-replay.md) |
 | limits 1 | fixed | [probes-starve-a-restarted-pool](probes-starve-a-restarted-pool.md) |
-| limits 2 | fixed in part | [repair-misses-old-rounds](repair-misses-old-rounds.md) |
+| limits 2 | fixed | [repair-misses-old-rounds](repair-misses-old-rounds.md) |
 | limits 3 | fixed | [read-events-break-backups](read-events-break-backups.md) |
 | limits 4 | fixed in part | [joins-block-openings](joins-block-openings.md) |
 | follow-up 1 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |

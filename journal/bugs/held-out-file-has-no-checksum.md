@@ -13,3 +13,5 @@ Earlier releases stored no checksum, so its absence cannot be an error. Such a f
 **Test.** `tests/logs/test_held_out_file.py`.
 
 **Cost and limit.** One hash for each read and write. Until a file of an earlier release is next written, damage to it is found only if it zeroes keys of a side or breaks the header.
+
+The tester's script needs a receipt, so it now exits 2. A copy that also accepts a refusal that names the file exits 0, and a second reader found it as strict. It is not in the repository, since its harness is not.
