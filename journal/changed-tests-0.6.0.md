@@ -24,6 +24,9 @@ A model that wrote none of the product's changes traced each failure of the full
 
 `test_overview_shows_lost_blobs_and_a_full_disk` had not failed, but its sites could return the deltas too, and now keep none.
 
+`test_growth_from_three_to_five_nodes_shows_no_error` failed once, at a load of about 200 on 32 cores: one page showed node 2 as unreachable. It passed in the next full run, and is unchanged.
+That page still had a margin of 1, so we infer that the growth had ended, and that the starved node missed its health checks. This was not reproduced.
+
 ## Restored tests
 
 | What was lost | Now |
