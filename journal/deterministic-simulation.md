@@ -73,8 +73,3 @@ As a check of that, each fix was also removed from a copy of the source, and the
 
 The check showed that no scenario had a restart after a stall, so that one was added. These faults are not in `PROFILES`, since that would change the scenario of every seed; the drawn schedules only pause or kill single workers,
 and fail disks, metadata and evaluations. So no schedule combines them with random faults. Only `tests/node/test_round_clock.py` covers the stalls' credit across a restart of all nodes.
-
-## Searches for 0.6.0
-
-With `--regions`, 7,000 schedules from `--first-seed 100000` and 4,000 from 200000 had no violation, on several commits up to d548ad6f. Of 6,000 from 300000, on the last commits before the release,
-one [named a correct node as wrong](bugs/unproven-node-named-as-wrong.md), and passes with the fix. So no single commit has had 20,000. [The recovery has its own search](witness-enrollments.md#the-search).

@@ -110,6 +110,9 @@ These ran with `--profile recovery` after [those steps](bugs/abandoned-rotation-
 | Recovery | 500960000 | 1,500 | cce78096, before its last rebase | None |
 | Regions | 250100000 | 7,000 | 4d4aecf7 to 2aa54773 | None |
 | Rounds | 41000 | 6,000 | 18fe1714 | None |
+| Recovery | 501000000 | 18,000 | d548ad6f to d08cafaa, the newest for each 2,000; the last 2,000 again on 73659cb0 | None |
+| Regions | 250200000 | 4,000 | d548ad6f | None |
+| Regions | 250300000 | 6,000 | dafce135 to 43b4c509 | [One false accusation](bugs/unproven-node-named-as-wrong.md), since fixed |
 
 A recovery schedule takes about 2 core-seconds, so three searches of 20,000 need about 35 core-hours. They have not run.
 

@@ -67,8 +67,7 @@ From seed 500500000 on, the schedules also draw reissues of running and of stopp
 On the nodes of 0.5.0, 10 of the first 200 forked. With only the enrollments removed (the mutation `witness_is_a_name`), 2 of 34 that roll back a stopped site's reissue do.
 With the new rules, no fork, loss or crash showed in 200 schedules from seed 500500000, 400 from 500510000, and an unfinished run of at least 293 from seed 500501000. Four stalled, all after a rotation, as follows. That is far from three searches of 20,000.
 The search found that [an abandoned rotation locks its site out](bugs/abandoned-rotation-locks-site-out.md); a schedule then reissues that site. In seeds 500501292 and 500510253, a reissue overtook a rotation, so the previous daemon never got its enrollment's last key and could not answer. The pool waited for the root key, and a schedule signed for it. Both are fixed since, and those steps are deleted.
-On later commits, 7,000 schedules from seed 500920000 found a command that was refused with `conflict` and two stalls, the last of them [a promise that outlived its era](bugs/promise-outlives-its-era.md).
-Then **18,000 schedules from seed 501000000 had no violation.** They ran in parts of 2,000, on eight commits from d548ad6f to d08cafaa; the last 2,000 passed on 73659cb0 too. A schedule takes 2 core-seconds, so the three searches of 20,000 on the release were not run.
+[Later searches](recovery-simulation.md#the-violations-of-the-last-searches) found no fork either.
 The search still has no node key changes, no workers that outlive a rollback, and not the real `SiteClient`.
 
 ## The cost in availability
