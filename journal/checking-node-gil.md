@@ -18,6 +18,7 @@ Every delta was accepted. The first and third runs of 17e17f1a had a replay, whi
 
 By the medians, a round takes 0.94 of 0.5.0's time and **1.28 of 0.4.0's,** and is 3.5 times as fast as Flower's. The wait for the last verdict fell by 0.6 s in every run.
 The gain in `round_s` is smaller than the variation between runs of one release, which the last row shows too.
+[The release's last commit](release-at-full-size.md#the-last-commit-in-one-data-centre) did not show either gain.
 
 ## Problem
 
