@@ -9,7 +9,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | Their other entries: the dashboard, the review, separate machines, and two that were only read | 28 | 25 | 3 | 0 |
 | `known` | 77 | 23 | 30 | 24 |
 | The later testers' bugs | 41 | 38 | 2 | 1 |
-| Leads, and finds in or during a fix | 91 | 85 | 5 | 1 |
+| Leads, and finds in or during a fix | 91 | 84 | 6 | 1 |
 
 The second row includes eight entries that repeat a bug of the first. The last counts this table's rows, so it omits regressions that only their fix's entry describes.
 
@@ -340,7 +340,7 @@ The second row includes eight entries that repeat a bug of the first. The last c
 | A lead, or a find in or during a fix | fixed | [wrong-node-ends-late-audit](wrong-node-ends-late-audit.md) |
 | fourth core 2 | fixed | [lone-shard-blocks-backup](lone-shard-blocks-backup.md) |
 | A lead, or a find in or during a fix | fixed | [unresolvable-path-counts-as-absence](unresolvable-path-counts-as-absence.md) |
-| A lead, or a find in or during a fix | fixed | [unproven-node-named-as-wrong](unproven-node-named-as-wrong.md) |
+| A lead, or a find in or during a fix | fixed in part | [unproven-node-named-as-wrong](unproven-node-named-as-wrong.md) |
 | A lead, or a find in or during a fix | fixed | [refused-round-ends-copies](refused-round-ends-copies.md) |
 | A lead, or a find in or during a fix | fixed | [override-reuses-epoch](override-reuses-epoch.md) |
 | A lead, or a find in or during a fix | fixed in part | [superseded-survivor-loses-deltas](superseded-survivor-loses-deltas.md) |

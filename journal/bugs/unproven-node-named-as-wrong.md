@@ -17,3 +17,5 @@ Verifying each export against a keyed checksum of the sender's sum would find th
 **Tests.** `tests/node/test_agreement.py`, and `test_wrong_export_alone_is_not_attributed_to_the_partner` in `tests/deterministic/test_sum_prefetch.py`. The simulator had used `export_stripe` for a node's own sum too, which hid the second case.
 
 **Cost.** After a wrong vote from prefetched sums, the commit waits for the two tests, as it does for stripes.
+**Open:** a transient error in one node's own sum looks like a wrong export, so its correct partner is named with it. The search counts that as a false accusation; seed 250400822 is a strict expected failure in `test_schedules.py`.
+Naming only the node of the wrong vote would bring back the second case above, in which only the correct node is named.

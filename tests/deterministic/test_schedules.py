@@ -51,6 +51,12 @@ def test_schedules_with_shared_regions_and_wrong_nodes_keep_every_promise():
     assert [f"seed {seed}: {violation}" for seed, violation in search_seeds(REGION_SEEDS)] == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unproven-node-named-as-wrong: both are right alone")
+def test_transient_error_in_a_prefetched_sum_names_only_its_node():
+    violation = run_schedule(FIRST_REGION_SEED + 400_822).violation
+    assert violation is None or violation.kind != "false accusation"
+
+
 def test_recoveries_neither_fork_nor_lose_a_final_write():
     assert [f"seed {seed}: {violation}" for seed, violation in search_seeds(RECOVERY_SEEDS)] == []
 
