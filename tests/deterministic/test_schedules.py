@@ -57,6 +57,12 @@ def test_transient_error_in_a_prefetched_sum_names_only_its_node():
     assert violation is None or violation.kind != "false accusation"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clock-step-holds-requests: it counts as a suspension")
+@pytest.mark.parametrize("seed_offset", [410_463, 410_823], ids=["one node", "a majority"])
+def test_step_of_the_wall_clock_costs_nothing(seed_offset):
+    assert run_schedule(FIRST_REGION_SEED + seed_offset).violation is None
+
+
 def test_recoveries_neither_fork_nor_lose_a_final_write():
     assert [f"seed {seed}: {violation}" for seed, violation in search_seeds(RECOVERY_SEEDS)] == []
 
