@@ -73,6 +73,36 @@ transformed one. These promises have no check here:
 - An archive in S3, a new node authority, wrong clocks, the failure margin that `pool status` states, and the upgrade.
 - The limits in api.md and the bounds on memory.
 
+## Release 0.6.0
+
+A model that wrote none of the code ran these on `8ba9cc09`, once each with seed 60417, two at a time on 6 cores of a machine with load averages of 30 to 140. The harness is another model's, and is not in the repository.
+It records the requests and replies of four site daemons, six simulated sites (two forge) and an auditor, and checks them without the product's code. Meanwhile daemons are killed, mostly in their audits, and an administrator revokes, reverts, aborts, rotates keys and backs up.
+Each pool has three regions. No run forked the chain, moved a head backward, accepted a forgery, suspended an honest site or lost a delta to a minority's fault.
+
+| Nodes | Faults | Rounds | Receipts | Requests | Result |
+|---|---|---|---|---|---|
+| 3, 60 ms apart | 7: all nodes separated, paused or full; a majority's restart; one node paused or full; a lost region | 24 | 191 | 11,296 | Passed |
+| 7, with an archive and a retention of 12 rounds | 12, of minorities: killed, stopped, paused or isolated; a paused worker, a blocked port, a memory limit, a lost region; full, empty, corrupt and old disks | 77 | 611 | 30,119 | Passed |
+| 5 | 7: four rollbacks of all nodes, of which one was interrupted and one had snapshots of two ages; a minority's old disks and crash; a restart of all | 31 | 251 | 16,693 | **3 violations** |
+| 5 | 7 that the others had not drawn: cut, one-way and flapping links, a cut with a crash, a killed worker, a capacity limit, an interrupted recovery | 42 | 339 | 12,953 | Passed |
+
+**The violations** are one [known loss](bugs/restore-loses-newest-round.md). All nodes were rolled back 0.2 s after serving round 3's outcome, before any site had its copy. The revision stayed, but the round read `round_lost` with its 8 receipts,
+its result had two versions, and the replay from round 1 failed on that round alone. The checker permits 8 more receipts that a rollback erased: their round was aborted during the recovery, with no delta uploaded again.
+
+**Cases.** Five cases for bugs of this round passed: three on deltas after a majority's rollback, and two on late audits. The sixth aims at that known loss, and showed it in both of its runs.
+
+**A new bug, open.** In both of those runs, two of the four daemons then retried `invalid EntryProof: Object missing required field` until the next round ended. That round was skipped below its quorum after 60 s, and the daemons then resumed. With the failure 5 s later, neither bug showed.
+From the code: a site that already has the real outcome asks for its proof, and the node builds one from the placeholder report, whose record has version 1. It has no fix and no test.
+
+**Mutations.** The checker first reported 12 of 13 changes to the record of 7 nodes. The other change invalidated one of a head's three signatures, which left two regions, so it was no violation.
+It now invalidates all but one, and all 13 are reported on each of the four records.
+
+**The last fixes.** On `87de2bed`, the cases behind `dafce135` and `9fa647f5` passed, and their tests fail without the fixes. A rollback did not reopen a skipped round whose late audit's signatures were out.
+The test that `9fa647f5` changed is as strict: it keeps its assertions, and adds the refusal.
+
+**Not checked:** fsync and power loss, since the data was on tmpfs; restores and changes of the nodes or of their keys; the upgrade and sites of 0.5.0; a rollback of only a majority under load; a capacity limit on all nodes; wrong results, bytes in transit or clocks;
+privacy and access; the API's limits; the `full` preset. Only the product's replay recomputed the audits and the sums. `benchmarks/promise_check` was no part of this check.
+
 ## Release 0.5.0
 
 A model that wrote none of the code ran these, once each, up to three at a time on 5 cores of a machine with load averages of 50 to 320. Unless a row says otherwise, the pool has three regions.
