@@ -4,18 +4,12 @@ The reports on 0.3.0 to 0.5.0 came with scripts, which are not in this repositor
 
 ## Release 0.6.0
 
-The reports on 0.5.0 have 107 case scripts and four checks that found no bug. Each script ran in its own network namespace, up to nine at once on about three free cores, so most had half a core.
-**100 of the 107 exited 0,** on `d24b7f4d`, except partial-faults 4, core 1, operator 1 and follow-up 7, which passed on `d1c7bcf2`, as operator 8 and 10 did too. Most passed once, so the races (partial-faults 1, site 7 and follow-up 7) prove little.
-The controls, the variants that options select, the four checks and the scripts of earlier releases did not run. The review's `leads.py` calls internals that no longer exist.
+The reports on 0.5.0 have 107 case scripts and four checks that found no bug. Each ran in its own network namespace.
+**After the last fix, on `8ba9cc09`, all of them exited 0,** with up to 28 at once on 26 cores. `slow_region_overruns_interval` first exited 2, since its reference round took 36.6 s under that load, and passed unchanged on cores of its own.
+`slow_region_stalls_majority` ran as two halves of four trials; no read succeeded for 3.1 to 9.8 s, against a limit of 20. Each other script passed once, so the races (site 7 and follow-up 7) prove little.
+The controls, most variants that options select and the scripts of earlier releases did not run. The review's `leads.py` calls internals that no longer exist.
 
-### Scripts without a pass
-
-| ID | Result |
-|---|---|
-| site 3, site 4 | Ended after 480 s, at listing 52 of 80 and after round 2 of 8 |
-| limits 3 | Ended after 600 s, during its first 25,000 requests |
-| partial-faults 1, `slow_region_stalls_majority` | Ended after one congested trial of eight, in which no read succeeded for 10.9 s; the limit is 20 s. The reference had no read at all, while another pool had priority on its cores. |
-| partial-faults 1, `slow_region_overruns_interval`; limits 1 and 2 | Not run |
+An earlier run on `d24b7f4d` and `d1c7bcf2` gave most scripts half a core, and had the following results.
 
 ### Failures under load, and slow passes
 
@@ -42,7 +36,7 @@ A model that wrote neither copy compared both with their originals:
 - **The region's copy is as strict for a first congestion** (read, not run; its control has not run either). The faults, the durations and the eight trials are the same, and its limit is never higher than the original's.
   It no longer congests a region that was cut off or congested before, as each of the original's trials did. A run with a lower `TRIAL_COUNT` is weaker: about every third trial shows the bug.
 
-**The sites' round copies can hide a loss on the nodes.** `without_round_copies.py` runs a script while its sites can keep none. Core 1 to 3 and 6 to 9, follow-up 1 and 6, and records 2 to 4 passed under it. Operator 2 and 6 ran without it.
+**The sites' round copies can hide a loss on the nodes.** `without_round_copies.py` runs a script while its sites can keep none. Core 1 to 3 and 6 to 9, follow-up 1 and 6, and records 2 to 4 passed under it. So did operator 2 and 6 and limits 2, in the last run.
 
 ## Release 0.5.0
 

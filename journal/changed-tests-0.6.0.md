@@ -84,3 +84,5 @@ On a fresh clone, `make demo` passed. So did `coframe demo` outside the checkout
 `test_command_pairs.py` has 336 cases: each ordered pair of 14 commands, and those whose second takes the root key again with an offline copy from before the first. CI runs three. A full run on 02345281, which took 40 minutes, and the 50 with a restore after 34692f42, found no bug.
 Five cases failed for the test's own faults, and pass now. It did not expect that a second `add-node` asks for `--nodes`. Its site did not report its release after a restore, as a daemon does. And `restore` and `replace-node` need no root key, so it is their next step that refuses an outdated one; the test now requires that refusal, and then uses the current key.
 It takes any text on the standard error for a cause, and accepts any refusal with the offline copy.
+
+Another model read the last two repairs of tests, 3037ef84 and f76e2be0. Both keep their assertions, and the second waits for the same request of the daemon as before.

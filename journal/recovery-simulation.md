@@ -113,6 +113,7 @@ These ran with `--profile recovery` after [those steps](bugs/abandoned-rotation-
 | Recovery | 501000000 | 18,000 | d548ad6f to d08cafaa, the newest for each 2,000; the last 2,000 again on 73659cb0 | None |
 | Regions | 250200000 | 4,000 | d548ad6f | None |
 | Regions | 250300000 | 6,000 | dafce135 to 43b4c509 | [One false accusation](bugs/unproven-node-named-as-wrong.md), since fixed |
+| Regions | 250400000 | 20,000 | 8ba9cc09 | Four [steps of the wall clock](bugs/clock-step-holds-requests.md), and two [partners named as wrong](bugs/unproven-node-named-as-wrong.md); all open |
 
 A recovery schedule takes about 2 core-seconds, so three searches of 20,000 need about 35 core-hours. They have not run.
 

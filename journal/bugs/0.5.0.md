@@ -9,7 +9,7 @@ An ID names a tester's report and a number in it. The reports named `second`, `t
 | Their other entries: the dashboard, the review, separate machines, and two that were only read | 28 | 25 | 3 | 0 |
 | `known` | 77 | 23 | 30 | 24 |
 | The later testers' bugs | 41 | 38 | 2 | 1 |
-| Leads, and finds in or during a fix | 92 | 84 | 6 | 2 |
+| Leads, and finds in or during a fix | 93 | 84 | 6 | 3 |
 
 The second row includes eight entries that repeat a bug of the first. The last counts this table's rows, so it omits regressions that only their fix's entry describes.
 
@@ -357,3 +357,4 @@ The second row includes eight entries that repeat a bug of the first. The last c
 | fourth core 4 | open | [restore-loses-newest-round](restore-loses-newest-round.md) |
 | fourth operator 1 | open | [restore-loses-newest-round](restore-loses-newest-round.md) |
 | A lead, or a find in or during a fix | open | [clock-step-holds-requests](clock-step-holds-requests.md) |
+| A lead, or a find in or during a fix | open | [lost-round-stalls-sites](lost-round-stalls-sites.md) |

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -12,7 +13,7 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import Credentials
 from coframe.client.transport import PoolClient
 from coframe.protocol.api import RoundOutcome
-from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.round_copies import format_lost_blobs_target
 from coframe.protocol.rounds import RoundReport
@@ -129,6 +130,18 @@ async def test_restore_keeps_a_round_that_became_final_just_before_the_loss(pool
             assert status.head_revision == 1
             if status.lost_round_count:
                 raise LostRoundError
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost-round-stalls-sites: its proof has version 1's type")
+async def test_proof_of_a_lost_round_is_refused_or_has_the_type_that_its_sites_expect(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await publish_first_round(pool)
+        async with restore_cluster(pool, has_kept_rounds=True):
+            await recover_pool(pool, "a")
+            with suppress(RefusalError):
+                proof = await pool.sites["a"].pool.request("GET", "/v1/rounds/1/proof", dict)
+                assert "leaves" in proof
 
 
 async def test_restore_keeps_the_best_revision_the_events_and_the_open_round(pool_path):
