@@ -86,3 +86,6 @@ Five cases failed for the test's own faults, and pass now. It did not expect tha
 It takes any text on the standard error for a cause, and accepts any refusal with the offline copy.
 
 Another model read the last two repairs of tests, 3037ef84 and f76e2be0. Both keep their assertions, and the second waits for the same request of the daemon as before.
+
+`test_site_joins_trains_rotates_its_key_and_reports` failed once. Its running daemon had completed the imitated, interrupted rotation first, so the command rightly started another. Pausing the daemon until those files exist reproduces that; a delay before the command does not.
+The interrupted rotation now precedes the daemon's start, with the same assertion, and a further rotation runs beside the daemon. It passed 24 concurrent runs.

@@ -115,6 +115,17 @@ async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_
     with pytest.raises(RefusalError, match="already used"):
         await run_command("site", "join", invitation, "-d", tmp_path / "second")
 
+    # Restoring these two files imitates a rotation that was interrupted after the pool had accepted it.
+    # A running daemon could complete it first, and the command would then start another.
+    old_key = load_credentials(directory).key.public_key
+    shutil.copy(directory / "credentials.json", tmp_path / "old.json")
+    await run_command("site", "rotate-key", "-d", directory)
+    new_key = load_credentials(directory).key.public_key
+    shutil.copy(directory / "credentials.json", directory / "credentials.next.json")
+    (tmp_path / "old.json").replace(directory / "credentials.json")
+    await run_command("site", "rotate-key", "-d", directory)
+    assert old_key != new_key == load_credentials(directory).key.public_key
+
     command = [sys.executable, "-m", "coframe", "site", "run", "-d", str(directory), "--rounds", "2"]
     with subprocess.Popen(command) as daemon:
         try:
@@ -122,15 +133,8 @@ async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_
             await wait_until(lambda: read_history(directory).entries)
             assert json.loads(await run_command("site", "status", "-d", directory, "--json"))["is_running"]
 
-            # Restoring these two files imitates a rotation that was interrupted after the pool had accepted it.
-            old_key = load_credentials(directory).key.public_key
-            shutil.copy(directory / "credentials.json", tmp_path / "old.json")
             await run_command("site", "rotate-key", "-d", directory)
-            new_key = load_credentials(directory).key.public_key
-            shutil.copy(directory / "credentials.json", directory / "credentials.next.json")
-            (tmp_path / "old.json").replace(directory / "credentials.json")
-            await run_command("site", "rotate-key", "-d", directory)
-            assert old_key != new_key == load_credentials(directory).key.public_key
+            assert load_credentials(directory).key.public_key not in (old_key, new_key)
 
             await allow_rounds(administrator, 2)
             await wait_until(lambda: daemon.poll() is not None)
